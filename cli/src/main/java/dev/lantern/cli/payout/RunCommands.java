@@ -18,7 +18,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.TemporalAdjusters;
 import java.util.concurrent.Callable;
@@ -48,7 +47,7 @@ final class RunCommands {
         names = "--zone",
         paramLabel = "ZONE",
         description = "The time zone of dates and times, such as Europe/Berlin. Default: UTC.")
-    private ZoneId zone = ZoneOffset.UTC;
+    private ZoneId zone = ZoneId.of("UTC");
 
     private Path getOutputDirectory() {
       if (outputDirectory != null) {

@@ -53,7 +53,8 @@ final class PayoutIT {
 
   private static final int SALE_COUNT = 25;
 
-  @RegisterExtension final TestCluster cluster = new TestCluster("--merchants=3000");
+  /** A run for this many merchants lasts over a second, so the site is lost while it posts. */
+  @RegisterExtension final TestCluster cluster = new TestCluster("--merchants=10000");
 
   private final OpenApiDocument openApi = new OpenApiDocument();
   private final Set<String> eventTypes = ConcurrentHashMap.newKeySet();
