@@ -58,8 +58,13 @@ record CreationTimeSearch(AppliedState state) {
     return found[0];
   }
 
-  /** An adopted operation has no fingerprint. Neither has an expiry, which can come in millions. */
+  /**
+   * An adopted operation has no fingerprint. Neither has an expiry or a payout, which come in
+   * millions.
+   */
   private static boolean isInOrder(Operation operation) {
-    return !operation.getFingerprint().isEmpty() || operation.getKind() == OperationKind.CANCEL;
+    return !operation.getFingerprint().isEmpty()
+        || operation.getKind() == OperationKind.CANCEL
+        || operation.hasPosting();
   }
 }

@@ -17,6 +17,8 @@ import dev.lantern.payments.payout.PayoutProcedure.OpeningBalances;
 import dev.lantern.payments.payout.StatementReader;
 import dev.lantern.payments.proto.AcquirerBalances;
 import dev.lantern.payments.proto.BookSnapshot;
+import dev.lantern.payments.proto.ExportOperations;
+import dev.lantern.payments.proto.ExportPage;
 import dev.lantern.payments.proto.FeeTerms;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -150,6 +152,18 @@ final class PayoutTest {
     assertThat(fixture.publishedRuns)
         .map(record -> record.getRun().getCreatedAtMs())
         .containsExactly(105L, 205L);
+  }
+
+  @Test
+  void exportsThePostingsOfAPeriod() {
+    fixture.adjustBalance(1, "earlier", 1);
+    Operation posting = fixture.adjustBalance(1, "later", 2);
+    ExportOperations query =
+        ExportOperations.newBuilder().setFromTimeMs(posting.getCreatedAtMs()).build();
+
+    assertThat(fixture.callAllShards(query, ExportPage.getDefaultInstance()))
+        .flatMap(ExportPage::getOperationsList)
+        .containsExactly(posting.toByteString());
   }
 
   @Test
