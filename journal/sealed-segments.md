@@ -71,7 +71,5 @@ All runs were model-run. Unless stated, the machine was shared and heavily loade
 | Part | What stands in the way |
 | --- | --- |
 | A takeover that is independent of the tail | Keys and listing pages must move into segments, with only filters in the delta. `findIndexEntry` and `scanEntries` must then be able to miss |
-| A rebuild that joins before it has its segments | Its site would count as a copy (R2) without being one. It needs cold storage as the second location. Today a rebuild copies every file first |
-| Cold storage and eviction | One more source in `SegmentFetcher`. But a leader assumes that a segment, once present, stays: the families of pending operations need pinning |
 | Erasure | Rewrite a segment without fields 7 and 8; its digest stays. Late records, journals, deltas and archives need the same |
 | Measurements at 400 million payments | Not run. [A large ledger](large-ledger.md) has the generator, and smaller sizes |

@@ -32,10 +32,15 @@ final class ColdSchedule {
     return switch ((int) (seed % 3)) {
       case 0 ->
           Schedule.runSchedule(seed, trace, setup.andThen(cluster -> addColdStorage(cluster, 60)));
-      // Only the site that is lost has faults, or the stale one could lose the last reachable copy.
+      // A site that must serve alone loses no copy, since that would be the last reachable one.
       case 1 ->
           StaleSchedule.runSchedule(
-              seed, trace, setup.andThen(cluster -> addColdStorage(cluster, Location.A, 60)));
+              seed,
+              trace,
+              cluster ->
+                  createColdStorage(cluster)
+                      .scheduleFaults(
+                          Location.A, SECONDS.toNanos(60), !StaleSchedule.hasSecondTakeover(seed)));
       default ->
           SettlementSchedule.runSchedule(
               seed, Set.of(), trace, setup.andThen(cluster -> addColdStorage(cluster, 300)));
@@ -44,13 +49,13 @@ final class ColdSchedule {
 
   private static void addColdStorage(SimulatedCluster cluster, int faultSeconds) {
     boolean isSiteA = cluster.getWorld().getRandom().nextBoolean();
-    addColdStorage(cluster, isSiteA ? Location.A : Location.B, faultSeconds);
+    createColdStorage(cluster)
+        .scheduleFaults(isSiteA ? Location.A : Location.B, SECONDS.toNanos(faultSeconds), true);
   }
 
-  private static void addColdStorage(SimulatedCluster cluster, Location site, int faultSeconds) {
+  private static SimulatedColdStorage createColdStorage(SimulatedCluster cluster) {
     RandomGenerator random = cluster.getWorld().getRandom();
     long hotWindowBytes = random.nextBoolean() ? 0 : random.nextInt(MAX_HOT_WINDOW_BYTES);
-    new SimulatedColdStorage(cluster, hotWindowBytes)
-        .scheduleFaults(site, SECONDS.toNanos(faultSeconds));
+    return new SimulatedColdStorage(cluster, hotWindowBytes);
   }
 }

@@ -40,7 +40,7 @@ final class SimulatedColdStorage {
     }
   }
 
-  /** Returns {@code file} with one inverted byte in its first block's table or data. */
+  /** Returns {@code file} with its middle byte inverted. */
   static ByteString damageFile(ByteString file) {
     byte[] bytes = file.toByteArray();
     bytes[bytes.length / 2] ^= (byte) 0xFF;
@@ -63,17 +63,19 @@ final class SimulatedColdStorage {
    * Schedules faults at one site. A copy is destroyed only if the other site has an object of it,
    * because the run's other faults may erase any disk.
    */
-  void scheduleFaults(Location site, long durationNanos) {
+  void scheduleFaults(Location site, long durationNanos, boolean destroysCopies) {
     for (int count = 0; count < FAULT_COUNT; count++) {
-      cluster.getWorld().schedule(random.nextLong(durationNanos), () -> injectFault(site));
+      cluster
+          .getWorld()
+          .schedule(random.nextLong(durationNanos), () -> injectFault(site, destroysCopies));
     }
   }
 
-  private void injectFault(Location site) {
+  private void injectFault(Location site, boolean destroysCopies) {
     int shard = random.nextInt(1, cluster.getTopology().getPaymentShardCount() + 1);
     MemoryObjects target = getObjects(site, shard);
     List<String> names = List.copyOf(getObjects(site.getOtherSite(), shard).getObjects().keySet());
-    String name = names.isEmpty() ? "" : names.get(random.nextInt(names.size()));
+    String name = names.isEmpty() || !destroysCopies ? "" : names.get(random.nextInt(names.size()));
     Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
     cluster.addTrace("Cold storage: %s site=%s shard=%d %s".formatted(fault, site, shard, name));
     long durationNanos = random.nextLong(SECONDS.toNanos(10));

@@ -43,7 +43,7 @@ final class StaleSchedule {
     this.cluster = new SimulatedCluster(world, trace, random.nextInt(1, 3));
     this.waiter = new ClusterWaiter(cluster);
     this.merchants = new Merchants(cluster);
-    this.complication = Complication.values()[(int) (seed % Complication.values().length)];
+    this.complication = getComplication(seed);
     cluster.useSmallSegments();
   }
 
@@ -58,6 +58,15 @@ final class StaleSchedule {
     StaleSchedule schedule = new StaleSchedule(seed, trace);
     setup.accept(schedule.cluster);
     return schedule.run();
+  }
+
+  /** Returns whether the run of {@code seed} makes each site serve without the other. */
+  static boolean hasSecondTakeover(long seed) {
+    return getComplication(seed) == Complication.SECOND_TAKEOVER;
+  }
+
+  private static Complication getComplication(long seed) {
+    return Complication.values()[(int) (seed % Complication.values().length)];
   }
 
   private Schedule.Result run() {

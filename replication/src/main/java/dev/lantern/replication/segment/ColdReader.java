@@ -8,8 +8,8 @@ import dev.lantern.replication.storage.ColdStorage.Content;
 import dev.lantern.replication.storage.ColdStorage.ReadFailure;
 import dev.lantern.replication.storage.ColdStorage.ReadResult;
 import java.util.HashSet;
-import java.util.NavigableSet;
-import java.util.Objects;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -75,12 +75,12 @@ final class ColdReader {
   }
 
   /** Returns the demanded segments that cold storage lacks or delays, oldest demand first. */
-  Stream<SealedSegment> selectUnservedDemands() {
+  List<Demand> selectUnservedDemands() {
     return inventory.getDemands().stream()
         .filter(demand ->
             inventory.getMissingEnds().contains(demand.segment.getEndSequence())
                 || inventory.getTickCount() - demand.startTick >= SLOW_READ_TICKS)
-        .map(demand -> demand.segment);
+        .toList();
   }
 
   /** Reads and verifies an object, and withdraws its verification if it is lost. */
@@ -175,15 +175,30 @@ final class ColdReader {
   }
 
   private void scrubNextObject() {
-    NavigableSet<Long> ends = inventory.getEvictedEnds();
-    if (!isScrubbing && !ends.isEmpty()) {
-      if (scrubSequence == 0) {
-        // A store that restarts more often than a pass takes still reaches every object.
-        scrubSequence = scheduler.getRandom().nextLong(ends.last());
-      }
-      scrubSequence = Objects.requireNonNullElse(ends.higher(scrubSequence), ends.first());
-      isScrubbing = true;
-      readObject(inventory.getSegment(scrubSequence), _ -> isScrubbing = false);
+    if (isScrubbing || inventory.getSealedEnd() == 0) {
+      return;
     }
+    if (scrubSequence == 0 && !inventory.getEvictedEnds().isEmpty()) {
+      // A store that restarts more often than a pass takes still reaches every object.
+      scrubSequence = scheduler.getRandom().nextLong(inventory.getEvictedEnds().last());
+    }
+    findNextObject(scrubSequence)
+        .or(() -> findNextObject(0))
+        .ifPresent(endSequence -> {
+          scrubSequence = endSequence;
+          isScrubbing = true;
+          readObject(inventory.getSegment(endSequence), _ -> isScrubbing = false);
+        });
+  }
+
+  /** Returns the end of the first segment after {@code sequence} that has a verified object. */
+  private Optional<Long> findNextObject(long sequence) {
+    Stream<Long> localEnd =
+        inventory.getLocalCopies().tailMap(sequence, false).values().stream()
+            .filter(copy -> cold.findVerifiedRevision(copy.name).isPresent())
+            .map(copy -> copy.endSequence)
+            .limit(1);
+    return Stream.concat(localEnd, Stream.ofNullable(inventory.getEvictedEnds().higher(sequence)))
+        .min(Long::compare);
   }
 }

@@ -20,6 +20,7 @@ public final class ColdTier implements SegmentCopies {
   private final SegmentFiles files;
   private final SegmentCodec codec;
   private final ColdReader reader;
+  private final FetchOrder fetchOrder;
   private final SegmentEvictor evictor;
 
   ColdTier(
@@ -29,6 +30,7 @@ public final class ColdTier implements SegmentCopies {
       Scheduler scheduler) {
     this.inventory = inventory;
     this.files = files;
+    this.fetchOrder = new FetchOrder(inventory);
     this.codec = new SegmentCodec(inventory, files, retainedBytes);
     this.reader = new ColdReader(inventory, files.getColdStorage(), codec, scheduler);
     this.evictor = new SegmentEvictor(inventory, files.getColdStorage(), reader, codec);
@@ -87,18 +89,12 @@ public final class ColdTier implements SegmentCopies {
 
   /** Returns the segments to copy from other nodes: those that reads need, then the newest. */
   List<SealedSegment> selectSegmentsToFetch(int maxCount, boolean isNeededOnly) {
-    List<SealedSegment> needed = reader.selectUnservedDemands().limit(maxCount).toList();
-    if (isNeededOnly
-        || !needed.isEmpty()
-        || inventory.getMissingEnds().isEmpty()
-        || evictor.isBacklogged()
-        || files.isDiskNearlyFull()) {
-      return needed;
-    }
-    return inventory.getMissingEnds().reversed().stream()
-        .limit(maxCount)
-        .map(inventory::getSegment)
-        .toList();
+    boolean allowsUnneeded =
+        !isNeededOnly
+            && !inventory.getMissingEnds().isEmpty()
+            && !evictor.isBacklogged()
+            && !files.isDiskNearlyFull();
+    return fetchOrder.selectSegments(reader.selectUnservedDemands(), maxCount, allowsUnneeded);
   }
 
   @Override

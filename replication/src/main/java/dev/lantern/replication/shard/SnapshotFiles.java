@@ -79,6 +79,6 @@ public interface SnapshotFiles {
   /** Returns to the last checkpoint. Called within {@link StateMachine#replaceState}. */
   void discardChanges(Runnable onDiscarded);
 
-  /** Makes the state empty. Called within {@link StateMachine#replaceState}. */
+  /** Empties the state but for its segments. Called within {@link StateMachine#replaceState}. */
   void discardState(Runnable onDiscarded);
 }

@@ -74,7 +74,7 @@ final class MemorySnapshotFiles implements SnapshotFiles {
 
   @Override
   public void discardState(Runnable onDiscarded) {
-    storage.installCheckpoint(MemoryCheckpoint.getDefaultInstance(), false, onDiscarded);
+    storage.installCheckpoint(MemoryCheckpoint.getDefaultInstance(), true, onDiscarded);
   }
 
   private final class MemoryExport implements Export {

@@ -2,6 +2,7 @@ package dev.lantern.store.cold;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lantern.common.DurableFiles;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ColdStorageSettings;
 import dev.lantern.common.config.NodeConfiguration;
@@ -27,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,7 @@ public final class ColdStores implements AutoCloseable {
   }
 
   private final ObjectStore objects;
+  private final @Nullable Path privateDirectory;
   private final Path markerDirectory;
   private final long hotWindowBytesPerShard;
   private final Semaphore permits = new Semaphore(MAX_CALL_COUNT);
@@ -65,8 +68,18 @@ public final class ColdStores implements AutoCloseable {
           .labelNames("cause")
           .build();
 
-  /** {@code stateDirectory} is on the store's own disk, and records the verified objects. */
-  public ColdStores(ObjectStore objects, Path stateDirectory, long hotWindowBytesPerShard) {
+  /**
+   * Creates the access.
+   *
+   * @param privateDirectory that of {@code objects}, if no other store can use it
+   * @param stateDirectory is on the store's own disk, and records the verified objects
+   */
+  private ColdStores(
+      ObjectStore objects,
+      @Nullable Path privateDirectory,
+      Path stateDirectory,
+      long hotWindowBytesPerShard) {
+    this.privateDirectory = privateDirectory;
     this.objects = objects;
     // Nothing that was verified in one location counts after a move to another.
     byte[] hash = Sha256.createDigest().digest(objects.getLocation().getBytes(UTF_8));
@@ -84,10 +97,11 @@ public final class ColdStores implements AutoCloseable {
     ColdStorageSettings settings = configuration.getColdStorage();
     // The sites stay two copies even if they are given one directory.
     String site = "site-" + store.location().getLabel();
+    Path defaultDirectory = store.dataDirectory().resolve("cold");
     ColdStorageSettings.Target target =
         settings
             .findTarget(store.location())
-            .orElse(new ColdStorageSettings.Target(store.dataDirectory().resolve("cold"), null));
+            .orElse(new ColdStorageSettings.Target(defaultDirectory, null));
     ObjectStore objects =
         target.s3() instanceof ColdStorageSettings.Bucket bucket
             ? new S3ObjectStore(bucket, site + "/")
@@ -99,13 +113,20 @@ public final class ColdStores implements AutoCloseable {
     long hostedShardCount =
         Math.ceilDiv(
             (long) configuration.paymentShardCount() * configuration.replicasPerSite(), storeCount);
-    return new ColdStores(objects, stateDirectory, settings.getHotWindowBytes() / hostedShardCount);
+    return new ColdStores(
+        objects,
+        settings.findTarget(store.location()).isEmpty() ? defaultDirectory.resolve(site) : null,
+        stateDirectory,
+        settings.getHotWindowBytes() / hostedShardCount);
   }
 
   /** Returns cold storage that is never written, because the hot window has no limit. */
   public static ColdStores createUnused(Path stateDirectory) {
     return new ColdStores(
-        new DirectoryObjectStore(stateDirectory.resolve("cold")), stateDirectory, Long.MAX_VALUE);
+        new DirectoryObjectStore(stateDirectory.resolve("cold")),
+        null,
+        stateDirectory,
+        Long.MAX_VALUE);
   }
 
   /** Opens the objects of {@code shard}, with callbacks on {@code loop}. Blocks on the disk. */
@@ -120,6 +141,14 @@ public final class ColdStores implements AutoCloseable {
 
   public static String getKeyPrefix(int shard) {
     return "shard-" + shard + "/";
+  }
+
+  /** Forgets the objects of a removed replica, and deletes those that no other store shares. */
+  public void deleteShard(int shard) throws IOException {
+    DurableFiles.deleteRecursively(markerDirectory.resolve(getKeyPrefix(shard)));
+    if (privateDirectory != null) {
+      DurableFiles.deleteRecursively(privateDirectory.resolve(getKeyPrefix(shard)));
+    }
   }
 
   public void registerMetrics(PrometheusRegistry registry) {

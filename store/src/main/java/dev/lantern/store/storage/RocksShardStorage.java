@@ -42,6 +42,7 @@ final class RocksShardStorage implements ShardStorage {
   private final RocksSnapshotFiles snapshotFiles;
   private final StorageThread thread;
   private final ColdStorage cold;
+  private final StorageThread.Task coldDeletion;
   private final Executor loop;
   private final List<DatabaseSnapshotReader> readers = new ArrayList<>();
 
@@ -77,12 +78,14 @@ final class RocksShardStorage implements ShardStorage {
       ImportDirectory importDirectory,
       StorageThread thread,
       ColdStorage cold,
+      StorageThread.Task coldDeletion,
       Executor loop)
       throws IOException, RocksDBException {
     this.directory = directory;
     this.importDirectory = importDirectory;
     this.thread = thread;
     this.cold = cold;
+    this.coldDeletion = coldDeletion;
     this.loop = loop;
     this.database = directory.openCurrent();
     this.checkpointPosition = database.readHeader().getPosition();
@@ -364,6 +367,7 @@ final class RocksShardStorage implements ShardStorage {
           directory.deleteDatabase(openDatabase);
         }
         directory.deleteDirectory();
+        coldDeletion.run();
         storedBytes = 0;
       } else {
         for (Database openDatabase : openDatabases) {

@@ -75,7 +75,14 @@ final class RocksSnapshotFiles implements SnapshotFiles {
 
   @Override
   public void discardState(Runnable onDiscarded) {
-    storage.replaceDatabase(() -> directory.makeCurrent(directory.createPartial()), onDiscarded);
+    Path replaced = storage.getDatabase().getDirectory();
+    storage.replaceDatabase(
+        () -> {
+          Database empty = directory.createPartial();
+          directory.linkSegments(replaced, empty.getDirectory());
+          return directory.makeCurrent(empty);
+        },
+        onDiscarded);
   }
 
   private Optional<Export> createExport(Database database, String suspectFile) throws IOException {
@@ -141,7 +148,10 @@ final class RocksSnapshotFiles implements SnapshotFiles {
       long missingBytes =
           files.stream().mapToLong(SnapshotFile::getByteCount).sum()
               - Arrays.stream(resumeOffsets).sum();
-      long stateBytes = database.getStoredBytes() + directory.getCorruptBytes();
+      long stateBytes =
+          database.getStoredBytes()
+              - database.getSegments().getStoredBytes()
+              + directory.getCorruptBytes();
       Optional<ImportRefusal> refusal = importDirectory.reserveBytes(missingBytes, stateBytes);
       return refusal.isPresent() ? refusal.get() : new FileImport(manifest, resumeOffsets);
     } catch (IOException e) {

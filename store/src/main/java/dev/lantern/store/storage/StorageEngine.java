@@ -87,6 +87,7 @@ public final class StorageEngine implements AutoCloseable {
                   new ImportDirectory(path, space, importSyncLock),
                   thread,
                   coldStores.openShard(shard, loop),
+                  () -> coldStores.deleteShard(shard),
                   loop));
       storagesByShard.put(shard, storage);
       return storage;

@@ -63,6 +63,30 @@ class ArchiverTest {
   }
 
   @Test
+  void readsFromALogReplicaTheEntriesThatTheLeaderHasSkipped() throws Exception {
+    archiveOnce();
+    ModelShard leader = shards.get(1);
+    leader.startIndex = 25;
+    leader.commitIndex = 30;
+    ModelShard tail = new ModelShard();
+    tail.commitIndex = 27;
+
+    String name = "log-replica-4";
+    Secrets secrets = new Secrets(configuration.secretsDirectory());
+    try (AdminServer logReplica =
+        new AdminServer(secrets.getNodeIdentity(name), secrets.readAdminTokenHash())) {
+      logReplica.addStreamRoute("GET", "/v1/backup/shards/1/entries", "x/y", tail::sendEntries);
+      logReplica.start(configuration.getNode(name).admin().listen());
+      archiveOnce();
+    }
+
+    ShardArchive.Contents contents =
+        new ShardArchive(directory.resolve("archive"), 1).verifyContents();
+    assertThat(contents.snapshot().getIndex()).isZero();
+    assertThat(contents.last()).isEqualTo(createPosition(30));
+  }
+
+  @Test
   void failsIfEveryAttemptLeavesAGap() {
     retention = Duration.ZERO;
 

@@ -169,6 +169,11 @@ class SealedSegmentsTest {
         .isInstanceOf(MissingSegmentException.class);
     assertThat(follower.load().hasMissingSegments()).isFalse();
     assertHasExpectedRecords(follower);
+
+    follower.storage.stop();
+    loop.awaitCompletion(follower.hot.getSnapshotFiles()::discardState);
+    new FileTransfer(loop, leader.hot).installInto(follower.hot);
+    assertThat(follower.load().hasMissingSegments()).isFalse();
   }
 
   @Test
