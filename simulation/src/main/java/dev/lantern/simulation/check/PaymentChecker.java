@@ -63,10 +63,11 @@ public final class PaymentChecker {
     return first.equals(second) || removeErased(first, second).equals(removeErased(second, first));
   }
 
-  /** Returns {@code view} without the ciphertexts that {@code other} has lost to an erasure. */
+  /** Returns {@code view} without what an erasure has removed from one of the two views. */
   private static OperationView removeErased(OperationView view, OperationView other) {
     OperationView.Builder result = view.toBuilder();
-    if (other.getOperation().getEncryptedCard().isEmpty()) {
+    if (view.getOperation().getEncryptedCard().isEmpty()
+        != other.getOperation().getEncryptedCard().isEmpty()) {
       result.getOperationBuilder().clearEncryptedCard();
       // A detachment also redacts the card's earlier changes.
       if (other.getOperation().getCustomerChange().getCardReference() != 0) {
