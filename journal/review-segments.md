@@ -7,10 +7,10 @@ reviewer that had written none of them. It read the code behind each promise, an
 
 | Finding | Evidence | State |
 | --- | --- | --- |
-| The loss of one log replica after a skip lost approvals | Simulator, with either log replica | Fixed, except for a window |
+| The loss of one log replica after a skip lost approvals | Simulator, with either log replica | Fixed. [The window](tail-independent-takeover.md) was closed later |
 | A log replica with a damaged list deleted all its segments | Simulator | Fixed |
-| The takeover still grows with the tail | Simulator | Known issue |
-| A store that starts after its leader has skipped needs a rebuild | Simulator | Known issue, with an expected failure in `TailRetentionTest` |
+| The takeover still grows with the tail | Simulator | [Redesigned](tail-independent-takeover.md) |
+| A store that starts after its leader has skipped needs a rebuild | Simulator | Fixed |
 | One damaged block halts a store and discards its whole replica, although each peer has the same file | Real processes. The case of every replica is from reading | Known issue |
 | A gateway or leader of 0.3.0 ignores `ledger export --from` and `--to` | Reading | Known issue |
 | The load generator counts the loser of its own simultaneous confirmations as a failed checkout | 1,586 in one run with `--checkout-share 0.1 --lifecycle-share 0.2`, at an even rate | Open. It affects only such benchmarks |

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.Outcome;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.simulation.machine.Machine;
@@ -12,6 +14,7 @@ import dev.lantern.simulation.machine.MachineSpeed;
 import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,10 +63,42 @@ class StaleSiteTakeoverTest {
   @ParameterizedTest(name = "tailBytes={0}")
   @ValueSource(longs = {150_000, 300_000, 600_000, 1_200_000})
   void takesOverWithin30SecondsWhateverTheLengthOfTheTail(long tailBytes) {
-    SimulatedWorld world = new SimulatedWorld(2);
-    SimulatedCluster cluster = new SimulatedCluster(world, _ -> {}, 2);
+    SimulatedCluster cluster = createCluster();
+    growTail(cluster, tailBytes).stop();
+    findMachines(cluster, Location.THIRD)
+        .forEach(machine -> machine.setSpeed(new MachineSpeed(300_000, 0, 0)));
+
+    findMachines(cluster, Location.A).forEach(Machine::kill);
+    findMachines(cluster, Location.B).forEach(Machine::start);
+
+    ClusterWaiter waiter = new ClusterWaiter(cluster);
+    assertThat(waiter.waitUntil(() -> isInstalledInEpoch2(cluster.getView()), SECONDS.toNanos(30)))
+        .isTrue();
+  }
+
+  /** The limit includes the gaps between the merchants' payments, and the acquirers' time. */
+  @Test
+  void approvesNewPaymentsWithin5SecondsAfterALongTail() {
+    SimulatedCluster cluster = createCluster();
+    growTail(cluster, 1_200_000);
+
+    findMachines(cluster, Location.A).forEach(Machine::kill);
+    findMachines(cluster, Location.B).forEach(Machine::start);
+
+    ClusterWaiter waiter = new ClusterWaiter(cluster);
+    assertThat(waiter.waitUntil(() -> hasNewApprovalInEachShard(cluster), SECONDS.toNanos(5)))
+        .isTrue();
+  }
+
+  private static SimulatedCluster createCluster() {
+    SimulatedCluster cluster = new SimulatedCluster(new SimulatedWorld(2), _ -> {}, 2);
     // Like the tail, the segments are scaled down by a factor of several hundred.
     cluster.useSmallSegments();
+    return cluster;
+  }
+
+  /** Returns the merchants, which go on submitting payments. */
+  private static Merchants growTail(SimulatedCluster cluster, long tailBytes) {
     ClusterWaiter waiter = new ClusterWaiter(cluster);
     waiter.requireCondition("the cluster serves", cluster::isFullyRedundant);
     findMachines(cluster, Location.B).forEach(Machine::kill);
@@ -71,15 +106,17 @@ class StaleSiteTakeoverTest {
     merchants.start();
     waiter.requireWithin(
         "the tail has grown", () -> measureTailBytes(cluster) >= tailBytes, MINUTES.toNanos(60));
-    merchants.stop();
-    findMachines(cluster, Location.THIRD)
-        .forEach(machine -> machine.setSpeed(new MachineSpeed(300_000, 0, 0)));
+    return merchants;
+  }
 
-    findMachines(cluster, Location.A).forEach(Machine::kill);
-    findMachines(cluster, Location.B).forEach(Machine::start);
-
-    assertThat(waiter.waitUntil(() -> isInstalledInEpoch2(cluster.getView()), SECONDS.toNanos(30)))
-        .isTrue();
+  private static boolean hasNewApprovalInEachShard(SimulatedCluster cluster) {
+    return cluster.getPaymentChecker().getFinalOperations().stream()
+            .filter(operation ->
+                operation.getIntentEpoch() == 2 && operation.getOutcome() == Outcome.APPROVED)
+            .map(operation -> References.getShard(operation.getReference()))
+            .distinct()
+            .count()
+        == cluster.getTopology().getPaymentShardCount();
   }
 
   private static long measureTailBytes(SimulatedCluster cluster) {

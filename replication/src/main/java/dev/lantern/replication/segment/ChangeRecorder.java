@@ -98,8 +98,9 @@ final class ChangeRecorder extends ForwardingShardStorage {
 
   @Override
   public void deleteEntry(byte[] key) {
+    boolean wasAbsent = changes != null && backlog.isKnownAbsent(key);
     super.deleteEntry(key);
-    if (changes != null) {
+    if (changes != null && !wasAbsent) {
       changes.entries.put(UnsafeByteOperations.unsafeWrap(key), Optional.empty());
       changes.byteCount += ENTRY_OVERHEAD_BYTES;
     }

@@ -1,0 +1,78 @@
+# A takeover that does not wait for the tail
+
+It follows [sealed segments](sealed-segments.md) and [their review](review-segments.md). All runs were model-run.
+
+## Problem
+
+A stale store had to download and store a delta before it led, and that held every key and listing page of the absence. Three more faults were known or found:
+
+- A skip could lose approvals while one log replica lacked segments.
+- A store that started after its leader's skip needed a rebuild.
+- The entries after the last delta capture and refund payments from all over the tail. Each waited for a whole segment, one after another.
+
+## Redundancy of a skip
+
+| Option | Assessment |
+| --- | --- |
+| Hold the base until the site has every segment | Unsafe. A skip discards the state at the base, so the retained journal cannot produce the segments again |
+| Offer only confirmed versions of a delta | Needs old versions of merged files, and one dead log replica sends every takeover to the journal |
+| The store downloads the segments that an in-sync log replica has not confirmed | Chosen. That is normally none or one. With too many for its memory, no delta is offered |
+
+`SegmentRedundancyTest.keepsEveryApprovalWhileALogReplicaLacksSegments` lost approvals before. Its first version passed on the old code, because the store had fetched everything before the second loss.
+
+## Keys
+
+| Option | Assessment |
+| --- | --- |
+| Keys and listings in the segments | Any replica could supply them. But each would need a durable log of its unsealed keys at all times, and listing pages are not ordered by sequence number. Not built |
+| Filters in the delta, loaded page by page | Random keys touch every page at once, so at peak the store waits for all of them: 1.25 bytes a key or more. Not built |
+| Merged runs on the log replicas' disks | No memory, but several reads for each new payment, and the log replicas' files differ. Not built |
+| The leader writes immutable index files. The log replicas keep a filter of each in memory, and the store asks them | Chosen. No byte for each key precedes the first payment, and the files are copied, confirmed and retained as segments are |
+
+The price: only the log replicas have the index files. If all of them lose their disks during the import, the store needs a rebuild, which an operator must start.
+
+An index file also has the *first* value of each listing page, event page and `PaymentState`. Later values stay in the delta. A stored row is therefore always the newer one,
+and the files can be imported in any order. The file that the store's own position falls in is installed with the delta.
+
+## Results
+
+The simulator's log replicas read 3.3 KB/s in this test, so the times mostly count bytes. Its merchants send about one capture, refund or revision for each payment, and its segments have 32 records.
+
+| Tail | Operations | Term installed before | With keys and listings deferred | With `PaymentState` too | Its table files | First approval in each shard, on a normal disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| 150 KB | 629 | 6.8 s | 5.5 s | 4.25 s | 7 KB | 2.0 s |
+| 300 KB | 1,257 | 14.5 s | 6.5 s | 5.25 s | 12 KB | 2.25 s |
+| 600 KB | 2,513 | 18.3 s | 9.5 s | 6.5 s | 19 KB | 2.5 s |
+| 1.2 MB | 5,032 | 33.3 s | 15.75 s | Passed; time not recorded | | 2.5 s |
+
+The third column is the review's. After other changes had shifted the seeds, and with them the topology, the four lengths took 19.75, 12.25, 19.5 and 20.5 s, and the last column was measured then. On the slow disk the first approval in each shard took 18 to 28 s, with no trend: block reads and background transfers share that disk with the commits.
+500 stale schedules passed.
+
+`bin/lantern bench incident stale-standby --absence N --duration 15 --drain-timeout 20 --check responses`, at 12,000 payments/s with 12 shards and 40,000 merchants,
+on an idle machine with 32 cores. One run each. Times are from the end of the cut, and for the last shard or replica.
+
+| Absence | Largest delta | Every shard has a leader | Index files imported | Segments fetched | Failed checkouts | Stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 45 s | 3.9 MB | 1.95 s | 2.8 s | 5.8 s | 1.65 s | 1.95% |
+| 270 s | 6.5 MB | 1.99 s | 7.3 s | 10.2 s | 2.70 s | 0.15% |
+
+The time to lead did not grow, but the failed checkouts did: held payments drain more slowly beside the import, with every process on one machine. No response was invalid.
+**The target of 1.1 s is not shown.** These figures use `Server-Timing` and a short drain, which left 1,535 and 1,819 operations unresolved, so they cannot be compared with the earlier 0.934 s.
+The next step is a run with the default checks, and then starting the import only after the held payments have drained. No absence of an hour was run.
+
+## What remains linear
+
+| Part | Cost | After an hour at 10,000 payments/s, calculated |
+| --- | --- | --- |
+| Catalog rows and the list of index files | About 300 bytes for each 16,384 keys, plus the bitmap of late records | Under 1 MB, and up to 4.5 MB of bitmaps |
+| A key query | One filter test for each file | 180 filters in each of 12 shards. 0.2% of new keys also wait for one file |
+| The deletion of an uncaptured authorization's row | 11 bytes a capture | 100 MB if a quarter of the payments are captured |
+| A payment's later states, rejected keys, late records, customers | 33, 13 and about 150 bytes, and more | Depends on the traffic |
+| The entries after the last delta | One index file for each payment of the tail that they capture or refund a second time | At most all files, with many such requests. Not measured |
+| Accounts | Up to twice the accounts that changed | Bounded by the merchants, not by the time |
+| Filters | 3 bytes a key, in each log replica | 108 MB. Beyond 256 MiB the store imports the newest files first |
+
+## Wrong guesses
+
+- **That keys were most of a delta.** With captures and refunds, `PaymentState` was half of what remained without them.
+- **That a scan could simply turn off block reads for its segment.** Periodic scans then made every retry in that segment wait for the whole file.
