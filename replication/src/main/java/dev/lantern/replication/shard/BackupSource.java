@@ -23,14 +23,17 @@ public final class BackupSource {
     return isServingLeader;
   }
 
-  /** Returns nothing on a log replica, and while the state is replaced. */
+  /**
+   * Returns nothing on a log replica, while the state is replaced, and while its checkpoint lacks
+   * an index file, which a restored store could never import.
+   */
   public Optional<SnapshotReader> openSnapshot() {
     return Optional.ofNullable(applier)
-        .filter(it -> !it.isSuspended())
+        .filter(it -> !it.isSuspended() && it.findBacklog().isEmpty())
         .map(it -> it.getStateMachine().openSnapshot());
   }
 
-  /** Returns the segments that a snapshot leaves out, under the same conditions. */
+  /** Returns the segments that a snapshot leaves out, if a state is loaded. */
   public Optional<SegmentCopies> findSegments() {
     return Optional.ofNullable(applier)
         .flatMap(Applier::findHistory)

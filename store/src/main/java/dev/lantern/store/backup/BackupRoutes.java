@@ -98,7 +98,7 @@ public final class BackupRoutes {
               shard,
               done -> {
                 openedReader.complete(
-                    getSource(shard).openSnapshot().orElseThrow(() -> refuseShard(shard)));
+                    getSource(shard).openSnapshot().orElseThrow(() -> refuseSnapshot(shard)));
                 done.accept(openedReader.join());
               });
       BackupRecord.newBuilder()
@@ -155,6 +155,11 @@ public final class BackupRoutes {
 
   private static AdminException refuseShard(int shard) {
     return new AdminException(HTTP_UNAVAILABLE, "has no replica of shard " + shard);
+  }
+
+  private static AdminException refuseSnapshot(int shard) {
+    return new AdminException(
+        HTTP_UNAVAILABLE, "is still installing the state or importing the keys of shard " + shard);
   }
 
   private int parseShard(AdminRequest request) {
