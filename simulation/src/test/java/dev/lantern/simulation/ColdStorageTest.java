@@ -125,6 +125,20 @@ class ColdStorageTest {
         .isTrue();
   }
 
+  /** The status and the other site count each object as a copy until its loss is found. */
+  @Test
+  void replacesEveryObjectOfAnEmptiedTargetAfterTheFirstLossIsFound() {
+    startEvictedCluster();
+    Map<String, ByteString> objects = cold.getObjects(Location.B, SHARD).getObjects();
+    Map<String, ByteString> intactObjects = Map.copyOf(objects);
+    assertThat(intactObjects).hasSizeGreaterThan(10);
+    objects.clear();
+
+    world.runFor(SECONDS.toNanos(30));
+
+    assertThat(objects.keySet()).containsAll(intactObjects.keySet());
+  }
+
   @Test
   void fetchesOneDamagedFileWhenEveryReplicaHasAnother() {
     startCluster(Long.MAX_VALUE);

@@ -32,6 +32,11 @@ final class ColdReader {
   /** A pass over a shard of a billion payments takes a week. */
   private static final int SCRUB_TICKS = 200;
 
+  /**
+   * Objects are usually lost together, so this many are checked without a delay after each loss.
+   */
+  private static final int URGENT_SCRUB_COUNT = 16;
+
   /** Objects cover the oldest segments, so this many failures in a row end a pass of adoptions. */
   private static final int MAX_ADOPTION_FAILURE_COUNT = 16;
 
@@ -47,6 +52,7 @@ final class ColdReader {
   private int adoptionCount;
   private int adoptionFailureCount;
   private long scrubSequence;
+  private int urgentScrubCount;
   private boolean isScrubbing;
 
   ColdReader(
@@ -69,7 +75,7 @@ final class ColdReader {
       adoptionFailureCount = 0;
     }
     adoptObjects();
-    if (inventory.getTickCount() % SCRUB_TICKS == 0) {
+    if (urgentScrubCount > 0 || inventory.getTickCount() % SCRUB_TICKS == 0) {
       scrubNextObject();
     }
   }
@@ -98,6 +104,7 @@ final class ColdReader {
             LOG.error(
                 "A cold object is lost, and will be replaced: name={} cause={}", name, result);
             inventory.recordLostObject(segment);
+            urgentScrubCount = URGENT_SCRUB_COUNT;
           }
           onRead.accept(result);
         });
@@ -178,6 +185,7 @@ final class ColdReader {
     if (isScrubbing || inventory.getSealedEnd() == 0) {
       return;
     }
+    urgentScrubCount = Math.max(0, urgentScrubCount - 1);
     if (scrubSequence == 0 && !inventory.getEvictedEnds().isEmpty()) {
       // A store that restarts more often than a pass takes still reaches every object.
       scrubSequence = scheduler.getRandom().nextLong(inventory.getEvictedEnds().last());
@@ -187,8 +195,15 @@ final class ColdReader {
         .ifPresent(endSequence -> {
           scrubSequence = endSequence;
           isScrubbing = true;
-          readObject(inventory.getSegment(endSequence), _ -> isScrubbing = false);
+          readObject(inventory.getSegment(endSequence), _ -> finishScrub());
         });
+  }
+
+  private void finishScrub() {
+    isScrubbing = false;
+    if (urgentScrubCount > 0) {
+      scrubNextObject();
+    }
   }
 
   /** Returns the end of the first segment after {@code sequence} that has a verified object. */
