@@ -4,6 +4,7 @@ import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.EncodedMessage;
+import dev.lantern.gateway.admin.payouts.PayoutAdminApi.PublicationRequest;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.ReviewRequest;
 import dev.lantern.payments.payout.PayoutCluster;
 import dev.lantern.payments.proto.CarriedBalances;
@@ -47,6 +48,11 @@ record AdminPayoutCluster(AdminClient client) implements PayoutCluster {
         }
       }
     }
+  }
+
+  @Override
+  public void markPublished(int runId) {
+    client.post(PayoutAdminApi.PUBLICATIONS_PATH, new PublicationRequest(runId), Object.class);
   }
 
   @Override

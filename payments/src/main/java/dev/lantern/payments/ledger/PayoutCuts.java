@@ -48,6 +48,13 @@ public final class PayoutCuts {
     }
   }
 
+  /** Marks the last run as published, if that has {@code runId}. */
+  public void markPublished(int runId) {
+    if (runId != 0 && runId == getLastRunId()) {
+      putCut(lastCut.toBuilder().setIsPublished(true).build());
+    }
+  }
+
   /** Returns whether {@code cut} covers {@code posted}, which is an approval or has a posting. */
   public boolean coversOperation(PayoutCut cut, Operation posted) {
     return Operations.getDecidedAtMs(posted) <= cut.getTimeMs()

@@ -18,6 +18,9 @@ public interface PayoutCluster {
   /** Returns a finished run. */
   RunRecord readRun(int runId);
 
+  /** Records that the file of {@code runId} has appeared in the output directory. */
+  void markPublished(int runId);
+
   /** Enters what the shards lack of {@code record}. */
   void replayRun(RunRecord record);
 

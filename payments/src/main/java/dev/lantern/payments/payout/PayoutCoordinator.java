@@ -78,7 +78,7 @@ public final class PayoutCoordinator implements PayoutCluster {
       }
       PayoutCut cut = status.getLastCut();
       if (cut.getRun().getId() > state.getLastRun().getId()) {
-        state.setLastRun(cut.getRun());
+        state.setLastRun(cut.getRun()).setIsPublished(cut.getIsPublished());
       }
       int finishedRunId = Math.max(0, cut.getRun().getId() - (cut.getIsClosed() ? 0 : 1));
       state
@@ -144,6 +144,11 @@ public final class PayoutCoordinator implements PayoutCluster {
         query.setFirstSequence(page.getNextSequence());
       } while (query.getFirstSequence() != 0);
     }
+  }
+
+  @Override
+  public void markPublished(int runId) {
+    startStep(1, PayoutCommand.newBuilder().setPublishedRunId(runId), NO_REPLAY).awaitStatus();
   }
 
   @Override

@@ -56,15 +56,22 @@ public final class PayoutProcedure {
     }
     state = replayLostRuns(state);
     requireDirectory(state);
-    if (state.getUnreviewedRecoveryId() != 0) {
+    boolean followsRecovery = state.getUnreviewedRecoveryId() != 0;
+    if (followsRecovery) {
       cluster.confirmReview(state.getUnreviewedRecoveryId());
     }
     PayoutRun lastRun = state.getLastRun();
     if (lastRun.getId() > state.getFinishedRunId()) {
       progress.accept("Resuming the interrupted run " + lastRun.getId());
       executeRun(lastRun);
-    } else if (lastRun.getId() != 0 && !files.listRunIds().contains(lastRun.getId())) {
-      publishFinishedRun(lastRun);
+    } else if (lastRun.getId() != 0) {
+      finishPublication(lastRun, state.getIsPublished());
+    }
+    if (followsRecovery) {
+      progress.accept(
+          "No new run starts, because the balances may lack debits that the recovery has lost."
+              + " Repeat the command when its refunds, disputes and adjustments are booked again");
+      return;
     }
     if (lastRun.getId() == 0 || lastRun.getCreatedAtMs() < options.dueAtMs()) {
       executeRun(createRun(state));
@@ -130,13 +137,20 @@ public final class PayoutProcedure {
     return files.findDirectoryId().equals(Optional.of(run.getDirectoryId()));
   }
 
-  private void publishFinishedRun(PayoutRun run) {
-    if (isOwnRun(run)) {
-      files.publishRun(cluster.readRun(run.getId()));
-    } else {
-      progress.accept(
-          "Run %d belongs to the previous directory. If the bank lacks it, use 'lantern payout export %d'"
-              .formatted(run.getId(), run.getId()));
+  private void finishPublication(PayoutRun run, boolean isPublished) {
+    int runId = run.getId();
+    if (!files.listRunIds().contains(runId)) {
+      if (isPublished || !isOwnRun(run)) {
+        progress.accept(
+            ("This directory is new or an outdated copy, and lacks run %d. If the bank lacks it"
+                    + " too, use 'lantern payout export %d'")
+                .formatted(runId, runId));
+        return;
+      }
+      files.publishRun(cluster.readRun(runId));
+    }
+    if (!isPublished) {
+      cluster.markPublished(runId);
     }
   }
 
@@ -167,6 +181,7 @@ public final class PayoutProcedure {
           "Another output directory has started run " + run.getId() + " at the same time");
     }
     files.publishRun(record);
+    cluster.markPublished(run.getId());
     reportCarried(carried.getNegativeCount(), "that are negative");
     reportCarried(carried.getDisabledCount(), "of disabled merchants");
     reportCarried(carried.getWithoutBankAccountCount(), "of merchants without a bank account");

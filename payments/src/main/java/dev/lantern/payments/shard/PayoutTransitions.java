@@ -26,6 +26,8 @@ record PayoutTransitions(AppliedState state) {
       case CUT -> addCut(command.getCut());
       case POST_PAYOUTS -> postPayouts(command.getPostPayouts());
       case CLOSE_RUN_ID -> state.getLedger().getCuts().closeRun(command.getCloseRunId());
+      case PUBLISHED_RUN_ID ->
+          state.getLedger().getCuts().markPublished(command.getPublishedRunId());
       case REVIEWED_RECOVERY_ID ->
           LedgerKeys.writeNumber(
               state.getStorage(),

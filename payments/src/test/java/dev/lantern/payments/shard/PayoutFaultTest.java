@@ -109,6 +109,10 @@ final class PayoutFaultTest {
       fixture.settleBatch(2);
       // A directory that has never been used cannot show that no run is lost.
       fixture.payBalances(OpeningBalances.UNKNOWN, fixture.directoryId.isEmpty());
+      // The first command after a recovery starts no run.
+      if (cluster.recoveryId != 0) {
+        fixture.payBalances(OpeningBalances.UNKNOWN, fixture.directoryId.isEmpty());
+      }
       for (int merchant = 1; merchant <= MERCHANT_COUNT; merchant++) {
         assertThat(fixture.listTransfers(merchant).stream().mapToLong(Long::longValue).sum())
             .as(description)
@@ -170,6 +174,33 @@ final class PayoutFaultTest {
     assertThatThrownBy(trial.fixture::payBalances).hasMessageContaining("another output directory");
     trial.fixture.payBalances(OpeningBalances.UNKNOWN, true);
     trial.assertPaidOnce("new directory");
+  }
+
+  @Test
+  void writesNoFileAgainIntoAnOutdatedCopyOfTheDirectory() {
+    Trial trial = new Trial();
+    trial.fixture.payBalances();
+    trial.fixture.settleBatch(2);
+    trial.fixture.payBalances();
+    trial.fixture.records.remove(2);
+
+    trial.assertPaidOnce("outdated directory");
+    assertThat(trial.fixture.messages).anyMatch(message -> message.contains("outdated"));
+  }
+
+  @Test
+  void paysNothingAfterARestoreBeforeALostDebitIsBookedAgain() {
+    Trial trial = new Trial();
+    trial.fixture.adjustBalance(1, "debit", -500);
+    trial.fixture.payBalances();
+    trial.restoreShards(_ -> 0);
+
+    trial.fixture.payBalances();
+    trial.fixture.adjustBalance(1, "debit", -500);
+    trial.fixture.payBalances();
+
+    assertThat(trial.fixture.listTransfers(1)).containsExactly(2 * 941 - 500L);
+    assertThat(trial.fixture.getAvailableAmount(1)).isZero();
   }
 
   @Test

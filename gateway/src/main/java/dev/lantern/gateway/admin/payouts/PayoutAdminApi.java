@@ -23,6 +23,7 @@ public final class PayoutAdminApi {
   public static final String STATE_PATH = "/v1/payouts/state";
   public static final String RUNS_PATH = "/v1/payouts/runs";
   public static final String REPLAY_PATH = "/v1/payouts/replay";
+  public static final String PUBLICATIONS_PATH = "/v1/payouts/publications";
   public static final String REVIEW_PATH = "/v1/payouts/review";
 
   private PayoutAdminApi() {}
@@ -90,6 +91,9 @@ public final class PayoutAdminApi {
       return MessageTypes.parseMessage(prototype, ByteString.copyFrom(bytes));
     }
   }
+
+  /** States that the file of a run has appeared in the output directory. */
+  public record PublicationRequest(int runId) {}
 
   /** Confirms that the runs which a recovery lost have been entered again. */
   public record ReviewRequest(long recoveryId) {}

@@ -12,6 +12,7 @@ import dev.lantern.gateway.admin.merchants.MerchantRoutes;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.AdjustmentRequest;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.EncodedMessage;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.PostingView;
+import dev.lantern.gateway.admin.payouts.PayoutAdminApi.PublicationRequest;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.ReturnRequest;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.ReviewRequest;
 import dev.lantern.gateway.objects.ObjectType;
@@ -74,6 +75,13 @@ public final class PayoutRoutes {
         PayoutAdminApi.REPLAY_PATH,
         request -> {
           coordinator.replayRun(readMessage(request, RunRecord.getDefaultInstance()));
+          return Map.of();
+        });
+    server.addRoute(
+        "POST",
+        PayoutAdminApi.PUBLICATIONS_PATH,
+        request -> {
+          coordinator.markPublished(request.readJson(PublicationRequest.class).runId());
           return Map.of();
         });
     server.addRoute(
