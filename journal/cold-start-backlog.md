@@ -29,3 +29,6 @@ reached the open-file limit, which explains the errors that lasted after the lat
 
 During the warm-up, a worker skips arrivals while 32 of its connections are being opened. The measured time stays open-loop, so a cluster
 that is too slow then still shows it. Real merchants do not share handshake threads, or a machine with the cluster's compilers.
+
+With it, cd044b71 served the same load as a fresh machine's first run: no error, a p50 of 142 ms, a p99 of 159 ms and 371 µs a payment. The warm-up's p99 was
+1.8 s in its fourth second and 159 ms in its fortieth.

@@ -23,4 +23,14 @@ A retry costs as much as a payment there, and payments in doubt are not modeled.
   merchant has sent over half of the calls.
 - It applies for 10 s after a new epoch. The price is that small merchants then wait as long as everybody else.
 
-No takeover on real processes has measured it.
+## On real processes
+
+One pair of [the takeover on 20 cores](warm-standby.md#the-takeover), with 0.4% stolen. The new build also has the weighted idle time of [the credits](credits.md#a-burst-is-not-a-queue).
+
+| Build | Failed checkouts, s | Late payments | Gap, s |
+| --- | --- | --- | --- |
+| c914ce54, before | 2.14 | 17,118 | 4.9 |
+| cd044b71 | **2.67** | 23,321 | **9.0** |
+
+**That shows no gain, and may be a regression.** Earlier runs of this test ranged from 1.2 to 2.7 s, with gaps of 3.9 to 5.4 s. The first responses there take about 3 s, so the
+held calls are late in any order, and arrival order delays the new ones. It needs alternating runs, and should be removed if they repeat this result.
