@@ -39,6 +39,7 @@ final class ResponseMatchingTest {
         list_transactions: none
         inquire_batch: none
         list_settled: none
+        list_disputes: none
         upload_batch_part: none
         close_batch: none
       """;
