@@ -51,8 +51,9 @@ That is within the noise of such a run, so the cost at the peak is not measured.
 
 - A refund first waited for its sale's capture without a limit. Seed 1 showed a refund that stayed pending behind a permanently refused capture, with no exception of its own.
   After the refusal, the host now decides the refund.
-- "Duplicate" looked like proof of a capture. A host also gives it for a capture that it declined, so after any refusal an inquiry decides.
-  If the response with the decline is lost, the duplicate is still believed, and the final report raises `missing_from_report`.
+- "Duplicate" looked like proof of a capture. A host also gives it for a capture that it declined, so an inquiry decides.
+  The version that was measured above asked only after a refusal that the same leader had seen. A model-run review showed that a takeover then made uncollected funds available.
+  A takeover now costs one inquiry for each capture that was in flight, after those about payments in doubt.
 - The list looked unnecessary before the close. A refund is still one message, and its stray settles. Only a host that compares totals is therefore closed before its list.
   That close has no step that grows with the batch: it waits for late requests, about 70 s, and for its captures. `LargeHostBatchTest` shows no list call before it, at 2,200 lines. A day of 30 million was not run.
 

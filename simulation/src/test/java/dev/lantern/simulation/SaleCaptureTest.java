@@ -172,6 +172,24 @@ class SaleCaptureTest {
   }
 
   @Test
+  void keepsFundsPendingIfTheDeclineOfACaptureIsLostInATakeover() {
+    SettlementFixture fixture = createFixture(NO_CUTOFF);
+    fixture.acquirer.declineCaptures(Status.DUPLICATE);
+    fixture.startPayments(1);
+    fixture.waitUntil(
+        "the capture is sent",
+        () -> !fixture.getSentCalls(KindCase.CAPTURE).isEmpty(),
+        Duration.ofSeconds(10));
+    fixture.applyToSite(Location.A, Machine::kill);
+    fixture.runFor(Duration.ofMinutes(1));
+
+    fixture.closeBatch();
+
+    assertThat(listOpenKinds(fixture)).containsExactly(ExceptionKind.CAPTURE_REFUSED);
+    assertThat(readBalance(fixture).getAvailable()).isZero();
+  }
+
+  @Test
   void confirmsAnExecutedCaptureWhoseCopyWasDeclined() {
     SettlementFixture fixture = createFixture(NO_CUTOFF);
     fixture.acquirer.refuseCaptureCopies(Status.DECLINED);

@@ -159,15 +159,18 @@ public final class CaptureSender {
     }
 
     private void handleResult(Status status) {
-      // A host also refuses the reference of a capture that it has declined.
-      if (status == Status.APPROVED || (status == Status.DUPLICATE && refusalCount == 0)) {
+      if (status == Status.APPROVED) {
         openResults(acquirer).addCapturedSales(sale.getReference());
         return;
       }
       if (isVerifying) {
         isVerifying = false;
+        if (status == Status.DECLINED) {
+          recordFailure(true);
+        }
       } else if (!CallResults.isPostponed(status)) {
-        recordFailure(status != Status.UNKNOWN);
+        // A host gives DUPLICATE both for a capture that it has executed and for a declined one.
+        recordFailure(status != Status.UNKNOWN && status != Status.DUPLICATE);
         // The refusal of one send says nothing about the others. Rejections can hit every capture,
         // so most of them cost no inquiry.
         isVerifying =
