@@ -192,6 +192,20 @@ class DisputeTest {
   }
 
   @Test
+  void reinstatesNothingForADisputeThatIsWonInPart() {
+    Operation sale = createSettledSales(1).getFirst();
+    fixture.acquirer.reportDispute(createNotice(sale, 60, DISPUTE_STATUS_NEEDS_RESPONSE));
+    fixture.acquirer.reportDispute(createNotice(sale, 25, DISPUTE_STATUS_WON));
+
+    fixture.runFor(READ_TIME);
+
+    assertAvailable(sumSettledAmounts(fixture) - 60);
+    assertThat(findOpenExceptions(fixture))
+        .map(exception -> exception.getKey().getKind())
+        .containsExactly(ExceptionKind.UNMATCHED_DISPUTE);
+  }
+
+  @Test
   void booksTheDisputeOfALostPaymentAfterItsAdoption() {
     createSettledSales(1);
     long reference = new LostHistory(fixture).sendSale();

@@ -52,6 +52,11 @@ record DisputeTransitions(AppliedState state) {
     }
     Dispute.Builder dispute = state.getLifecycle().getState(payment).getDisputes(index).toBuilder();
     if (notice.getStatusValue() > dispute.getNotice().getStatusValue()) {
+      long amount = notice.getCharge().getAmount();
+      // A dispute that is won in part must not reinstate its whole amount.
+      if (amount != 0 && amount != dispute.getNotice().getCharge().getAmount()) {
+        return false;
+      }
       dispute.getNoticeBuilder().setStatus(notice.getStatus());
       storeChange(payment, index, dispute);
     }
