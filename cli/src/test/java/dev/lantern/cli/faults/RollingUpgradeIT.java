@@ -51,6 +51,11 @@ class RollingUpgradeIT extends FaultTestBase {
       launcher='%s'
       case $1 in init | edge | gateway | store | witness | log-replica) launcher='%s' ;; esac
       for argument; do
+        # The new sandbox writes this key, which an old release refuses.
+        case $argument in
+          --dir=*) sed -i /compares_totals/d "${argument#--dir=}/lantern.yaml" ;;
+          */lantern.yaml) sed -i /compares_totals/d "$argument" ;;
+        esac
         if [ -e "$0.${argument#--node=}" ]; then launcher='%1$s'; fi
       done
       exec "$launcher" "$@"
