@@ -11,6 +11,7 @@ import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.SettlementImage;
 import dev.lantern.payments.shard.ShardState;
+import dev.lantern.replication.segment.SegmentedStorage;
 import dev.lantern.replication.storage.MemoryShardStorage;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
@@ -26,7 +27,9 @@ final class LostRefundsTest {
       Transactions.createKey("e", ExceptionKind.STRAY_REFUND, 7);
 
   private final SimulatedProcess process = new SimulatedWorld(1).startProcess("store");
-  private final MemoryShardStorage storage = new MemoryShardStorage(process);
+  private final SegmentedStorage storage =
+      new SegmentedStorage(
+          process, new MemoryShardStorage(process), (record, target) -> target.put(record));
   private final ShardState shard =
       (ShardState)
           Proxy.newProxyInstance(
