@@ -49,13 +49,8 @@ final class FetchServer {
   private void startRead(String requesterNode, Fetch fetch) {
     ShardLog log = context.log();
     ReplicatedLog replicatedLog = context.replicatedLog();
-    long toIndex = fetch.getCommittedOnly() ? replicatedLog.getCommitIndex() : log.getLastIndex();
-    // Beyond toIndex this log can hold entries that the requester has seen replaced.
-    long previousIndex =
-        Math.clamp(
-            replicatedLog.findAgreedIndex(fetch.getRequester()),
-            log.getStart().getIndex(),
-            toIndex);
+    long toIndex = getLastRequestedIndex(fetch);
+    long previousIndex = findPreviousIndex(fetch);
     EntryRange.Builder range =
         EntryRange.newBuilder()
             .setPrevious(log.getPositionAt(previousIndex))
@@ -72,17 +67,35 @@ final class FetchServer {
     log.readEntries(
         previousIndex + 1,
         toIndex,
-        entries -> finishRead(requesterNode, fetch, range.addAllEntries(entries)));
+        entries -> finishRead(requesterNode, range.addAllEntries(entries)));
+  }
+
+  private long getLastRequestedIndex(Fetch fetch) {
+    return fetch.getCommittedOnly()
+        ? context.replicatedLog().getCommitIndex()
+        : context.log().getLastIndex();
+  }
+
+  /** Returns the index of the entry that precedes the result of {@code fetch}. */
+  private long findPreviousIndex(Fetch fetch) {
+    // Beyond the requested index this log can hold entries that the requester has seen replaced.
+    return Math.clamp(
+        context.replicatedLog().findAgreedIndex(fetch.getRequester()),
+        context.log().getStart().getIndex(),
+        getLastRequestedIndex(fetch));
   }
 
   /**
-   * Reads again if the log was rewound or trimmed meanwhile, or other entries are now requested.
+   * Sends {@code range} if it is a prefix of what the newest request asks for, even if it was read
+   * for an earlier one. A repeated read would restart the scan that all shards share. The range is
+   * empty if the log was rewound or trimmed during the read.
    */
-  private void finishRead(String requesterNode, Fetch fetch, EntryRange.Builder range) {
+  private void finishRead(String requesterNode, EntryRange.Builder range) {
     Fetch newest = Objects.requireNonNull(requestsByNode.get(requesterNode));
+    long previousIndex = range.getPrevious().getIndex();
     if (range.getEntriesCount() > 0
-        && newest.getRequester().equals(fetch.getRequester())
-        && newest.getCommittedOnly() == fetch.getCommittedOnly()) {
+        && previousIndex == findPreviousIndex(newest)
+        && previousIndex + range.getEntriesCount() <= getLastRequestedIndex(newest)) {
       sendResult(requesterNode, range);
     } else {
       startRead(requesterNode, newest);

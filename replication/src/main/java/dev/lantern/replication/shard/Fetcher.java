@@ -81,7 +81,7 @@ final class Fetcher {
     }
   }
 
-  /** Returns the node that was asked last. */
+  /** Returns the node that was last asked, or that sent the last result. */
   String getSourceNode() {
     return sourceNode;
   }
@@ -160,6 +160,8 @@ final class Fetcher {
       return;
     }
     request = null;
+    // The sender's scan has reached this range, whereas a source asked later starts a new one.
+    sourceNode = senderNode;
     long completedId = requestId;
     if (!context.replicatedLog().mergeRange(result.getRange())) {
       completeRequest(completedId, Outcome.GAP);
