@@ -9,10 +9,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
@@ -40,8 +37,6 @@ public final class SegmentFormat {
   private static final int MAX_BLOCK_BYTES = 64 << 20;
   private static final int ABSENT_LENGTH = -1;
   private static final int NAME_DIGEST_BYTES = 8;
-  private static final Pattern FILE_NAME =
-      Pattern.compile("(\\d{1,18})-[0-9a-f]{16}" + Pattern.quote(SegmentFiles.NAME_SUFFIX));
   private static final LZ4Factory LZ4 = LZ4Factory.safeInstance();
 
   /** Reads a part of a file. */
@@ -59,14 +54,6 @@ public final class SegmentFormat {
         + "-"
         + HexFormat.of().formatHex(digest)
         + SegmentFiles.NAME_SUFFIX;
-  }
-
-  /** Returns the first sequence number of the segment with this file name, if it is one. */
-  public static OptionalLong parseFirstSequence(String name) {
-    Matcher matcher = FILE_NAME.matcher(name);
-    return matcher.matches()
-        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
-        : OptionalLong.empty();
   }
 
   /** Verifies every block of {@code file}. */

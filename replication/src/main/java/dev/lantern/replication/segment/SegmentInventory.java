@@ -318,7 +318,7 @@ public final class SegmentInventory {
 
   /** Returns the committed segment of this name. */
   Optional<SealedSegment> findSegment(String name) {
-    return SegmentFormat.parseFirstSequence(name).stream()
+    return SegmentFiles.parseFirstSequence(name).stream()
         .filter(sequence -> sequence < catalog.getSealedEnd())
         .mapToObj(catalog::getSegment)
         .filter(segment -> SegmentFormat.getFileName(segment).equals(name))

@@ -62,6 +62,11 @@ public final class SegmentedHistory implements History {
   }
 
   @Override
+  public long getBuiltEnd() {
+    return storage.getBuiltEnd();
+  }
+
+  @Override
   public Backlog getBacklog() {
     return storage.getBacklog();
   }

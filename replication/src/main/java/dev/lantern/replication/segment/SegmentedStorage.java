@@ -212,11 +212,11 @@ public final class SegmentedStorage extends ForwardingShardStorage {
     storage.getBacklog().stop();
   }
 
-  /** Returns whether a segment has neither a local file nor a verified cold object. */
   public Backlog getBacklog() {
     return storage.getBacklog();
   }
 
+  /** Returns whether an index file is not imported, or a segment has no file and no object. */
   public boolean hasMissingSegments() {
     return !getBacklog().isComplete() || !inventory.getMissingEnds().isEmpty();
   }
@@ -253,6 +253,12 @@ public final class SegmentedStorage extends ForwardingShardStorage {
 
   public long getSealedEnd() {
     return catalog.getSealedEnd();
+  }
+
+  long getBuiltEnd() {
+    return unbuiltSegments.isEmpty()
+        ? catalog.getSealedEnd()
+        : unbuiltSegments.firstEntry().getValue().getPreviousEndSequence();
   }
 
   /** Returns the storage beneath this one. */
@@ -351,10 +357,7 @@ public final class SegmentedStorage extends ForwardingShardStorage {
 
   /** Also frees the hot table of the records that files hold. */
   private void buildNextSegment() {
-    storage.deleteRecordsBefore(
-        unbuiltSegments.isEmpty()
-            ? catalog.getSealedEnd()
-            : unbuiltSegments.firstEntry().getValue().getPreviousEndSequence());
+    storage.deleteRecordsBefore(getBuiltEnd());
     var next = unbuiltSegments.higherEntry(lastBuildEnd);
     if (isBuilding || next == null) {
       return;

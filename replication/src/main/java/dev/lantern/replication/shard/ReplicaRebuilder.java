@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.ManifestRequest;
@@ -300,9 +301,24 @@ final class ReplicaRebuilder {
               .setRequestId(stateId)
               .setMinIndex(minIndex)
               .setSuspectFile(suspectFile);
+      if (needsTailSegments()) {
+        applier.findHistory().map(History::getBuiltEnd).ifPresent(request::setFirstSegmentSequence);
+      }
       context.sendSnapshotMessage(
           sources.getSource(), SnapshotMessage.newBuilder().setManifestRequest(request));
     }
+  }
+
+  /**
+   * A stale site's state and the log replicas' journal are the second copy of the tail (R4). An
+   * installation replaces that state, and a join lets the journal be trimmed.
+   */
+  private boolean needsTailSegments() {
+    Location site = context.getLocation(context.getSelf().getNode());
+    boolean isSiteAbsent =
+        configuration.getInSyncList().stream()
+            .noneMatch(member -> context.getLocation(member.getNode()) == site);
+    return applier.getAppliedIndex() > 0 && (isSiteAbsent || context.holdsBase(configuration));
   }
 
   private void sendLease() {

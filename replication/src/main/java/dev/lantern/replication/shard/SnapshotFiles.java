@@ -64,8 +64,10 @@ public interface SnapshotFiles {
    * Exports the last checkpoint, or nothing if the replica is damaged.
    *
    * @param suspectFile a file to verify first, or empty
+   * @param firstSegmentSequence the segment files that start before it are left out
    */
-  void exportSnapshot(String suspectFile, Consumer<Optional<Export>> onExported);
+  void exportSnapshot(
+      String suspectFile, long firstSegmentSequence, Consumer<Optional<Export>> onExported);
 
   /** Returns the source of an import that was unfinished when the storage opened, or empty. */
   String getInterruptedSource();

@@ -151,7 +151,12 @@ final class SnapshotServer {
       applier
           .getStateMachine()
           .getSnapshotFiles()
-          .exportSnapshot(request.getSuspectFile(), result -> finishExport(lease, request, result));
+          .exportSnapshot(
+              request.getSuspectFile(),
+              request.hasFirstSegmentSequence()
+                  ? request.getFirstSegmentSequence()
+                  : Long.MAX_VALUE,
+              result -> finishExport(lease, request, result));
     } else if (applier.needsSnapshot() || context.log().getLastIndex() < request.getMinIndex()) {
       sendManifest(lease, request);
     }

@@ -32,8 +32,9 @@ final class MemorySnapshotFiles implements SnapshotFiles {
   }
 
   @Override
-  public void exportSnapshot(String suspectFile, Consumer<Optional<Export>> onExported) {
-    Export export = new MemoryExport(disk.getCheckpoint());
+  public void exportSnapshot(
+      String suspectFile, long firstSegmentSequence, Consumer<Optional<Export>> onExported) {
+    Export export = new MemoryExport(disk.getCheckpoint(), firstSegmentSequence);
     storage.scheduleTask(0, () -> onExported.accept(Optional.of(export)));
   }
 
@@ -82,7 +83,7 @@ final class MemorySnapshotFiles implements SnapshotFiles {
     private final SnapshotManifest.Builder manifest = SnapshotManifest.newBuilder();
 
     /** Concatenated messages parse as one, so the files together are the checkpoint. */
-    MemoryExport(MemoryCheckpoint checkpoint) {
+    MemoryExport(MemoryCheckpoint checkpoint, long firstSegmentSequence) {
       Map<Long, MemoryCheckpoint.Builder> partsByNumber = new TreeMap<>();
       checkpoint
           .getRecordsMap()
@@ -91,6 +92,12 @@ final class MemorySnapshotFiles implements SnapshotFiles {
                   .computeIfAbsent(sequence / RECORDS_PER_FILE, _ -> MemoryCheckpoint.newBuilder())
                   .putRecords(sequence, record));
       partsByNumber.forEach((number, part) -> addFile("records-" + number, part));
+      new TreeMap<>(checkpoint.getSegmentsMap())
+          .forEach((name, file) -> {
+            if (SegmentFiles.parseFirstSequence(name).orElse(-1) >= firstSegmentSequence) {
+              addFile(name, MemoryCheckpoint.newBuilder().putSegments(name, file));
+            }
+          });
       addFile("state", checkpoint.toBuilder().clearRecords().clearSegments());
       manifest.setPosition(checkpoint.getPosition());
     }
@@ -154,9 +161,12 @@ final class MemorySnapshotFiles implements SnapshotFiles {
 
     @Override
     public void install(Runnable onInstalled) {
-      storage.installCheckpoint(
+      MemoryCheckpoint checkpoint =
           MessageTypes.parseMessage(
-              MemoryCheckpoint.getDefaultInstance(), ByteString.copyFrom(listContents())),
+              MemoryCheckpoint.getDefaultInstance(), ByteString.copyFrom(listContents()));
+      checkpoint.getSegmentsMap().forEach(disk::putSegment);
+      storage.installCheckpoint(
+          checkpoint,
           true,
           () -> {
             disk.deleteImport();

@@ -5,6 +5,8 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,16 @@ import org.jspecify.annotations.Nullable;
 public interface SegmentFiles {
   /** Ends the name of every file. */
   String NAME_SUFFIX = ".segment";
+
+  Pattern NAME_PATTERN = Pattern.compile("(\\d{1,18})-[0-9a-f]{16}" + Pattern.quote(NAME_SUFFIX));
+
+  /** Returns the first sequence number of the segment with this file name, if it is one. */
+  static OptionalLong parseFirstSequence(String name) {
+    Matcher matcher = NAME_PATTERN.matcher(name);
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        : OptionalLong.empty();
+  }
 
   /** Returns the most sequence numbers that a new segment should cover: a multiple of 32. */
   int getMaxSequenceCount();

@@ -7,6 +7,7 @@ import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.RangeRequest;
 import dev.lantern.replication.proto.SnapshotFile;
 import dev.lantern.replication.proto.SnapshotManifest;
+import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.replication.shard.SnapshotFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,8 +49,10 @@ final class RocksSnapshotFiles implements SnapshotFiles {
   }
 
   @Override
-  public void exportSnapshot(String suspectFile, Consumer<Optional<Export>> onExported) {
-    storage.submitTask(database -> createExport(database, suspectFile), onExported);
+  public void exportSnapshot(
+      String suspectFile, long firstSegmentSequence, Consumer<Optional<Export>> onExported) {
+    storage.submitTask(
+        database -> createExport(database, suspectFile, firstSegmentSequence), onExported);
   }
 
   @Override
@@ -85,13 +88,16 @@ final class RocksSnapshotFiles implements SnapshotFiles {
         onDiscarded);
   }
 
-  private Optional<Export> createExport(Database database, String suspectFile) throws IOException {
+  private Optional<Export> createExport(
+      Database database, String suspectFile, long firstSegmentSequence) throws IOException {
     Path path = directory.getUnusedExportPath();
     try {
       if (database.isMarkedCorrupt()) {
         return Optional.empty();
       }
       LogPosition position = database.linkCheckpoint(path);
+      database.getSegments().quarantineIfDamaged(suspectFile, SegmentFormat::isIntact);
+      SegmentDirectory.linkFiles(database.getDirectory(), path, firstSegmentSequence);
       if (ImportDirectory.isValidName(suspectFile) && Files.exists(path.resolve(suspectFile))) {
         DataFiles.verifyBlocks(path.resolve(suspectFile), _ -> {});
       }

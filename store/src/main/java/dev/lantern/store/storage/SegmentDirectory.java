@@ -176,10 +176,13 @@ final class SegmentDirectory implements AutoCloseable {
     return names;
   }
 
-  /** Links the segments in the database {@code source} into {@code target}, which lacks them. */
-  static void linkFiles(Path source, Path target) throws IOException {
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(source, "*" + SegmentFiles.NAME_SUFFIX)) {
+  /** Links the segments from {@code firstSequence} on from {@code source} into {@code target}. */
+  static void linkFiles(Path source, Path target, long firstSequence) throws IOException {
+    DirectoryStream.Filter<Path> filter =
+        file ->
+            SegmentFiles.parseFirstSequence(file.getFileName().toString()).orElse(-1)
+                >= firstSequence;
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(source, filter)) {
       for (Path file : files) {
         Path link = target.resolve(file.getFileName());
         Files.deleteIfExists(link);

@@ -87,10 +87,10 @@ final class ShardDirectory {
   void linkSegments(Path current, Path target) throws IOException {
     for (String name : listNames()) {
       if (name.endsWith(CORRUPT_SUFFIX)) {
-        SegmentDirectory.linkFiles(directory.resolve(name), target);
+        SegmentDirectory.linkFiles(directory.resolve(name), target, 0);
       }
     }
-    SegmentDirectory.linkFiles(current, target);
+    SegmentDirectory.linkFiles(current, target, 0);
   }
 
   /** Throws unless the database in {@code path} opens at {@code position}. */

@@ -19,14 +19,19 @@ final class FileTransfer {
   private final SnapshotManifest manifest;
 
   FileTransfer(TestLoop loop, ShardStorage source) {
+    this(loop, exportSnapshot(loop, source, "").orElseThrow());
+  }
+
+  FileTransfer(TestLoop loop, SnapshotFiles.Export export) {
     this.loop = loop;
-    this.export = exportSnapshot(loop, source, "").orElseThrow();
+    this.export = export;
     this.manifest = export.getManifest();
   }
 
   static Optional<SnapshotFiles.Export> exportSnapshot(
       TestLoop loop, ShardStorage source, String suspectFile) {
-    return loop.awaitResult(done -> source.getSnapshotFiles().exportSnapshot(suspectFile, done));
+    return loop.awaitResult(
+        done -> source.getSnapshotFiles().exportSnapshot(suspectFile, Long.MAX_VALUE, done));
   }
 
   long getTotalBytes() {

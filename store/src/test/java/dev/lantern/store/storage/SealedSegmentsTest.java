@@ -11,6 +11,7 @@ import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.replication.segment.SegmentedStorage;
 import dev.lantern.replication.shard.MissingSegmentException;
+import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.storage.ShardStorage;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -177,6 +179,44 @@ class SealedSegmentsTest {
   }
 
   @Test
+  void includesTheRequestedSegmentsInASnapshot() {
+    putRecords(1, 34_000, 10);
+    SealedSegment first = sealSegment();
+    SealedSegment second = sealSegment();
+    leader.writeCheckpoint();
+    Replica empty = new Replica();
+
+    transferLeaderSnapshot("", first.getEndSequence()).installInto(empty.hot);
+
+    assertThat(hasFile(empty, first)).isFalse();
+    assertThat(ByteString.copyFrom(empty.load().findRecord(second.getFirstSequence())))
+        .isEqualTo(expectedRecords.get(second.getFirstSequence()));
+  }
+
+  @Test
+  void exportsAgainWithoutASegmentThatFailedVerification() throws IOException {
+    putRecords(1, 34_000, 10);
+    SealedSegment damaged = sealSegment();
+    SealedSegment intact = sealSegment();
+    leader.writeCheckpoint();
+    try (RandomAccessFile content = new RandomAccessFile(leader.findFile(damaged).toFile(), "rw")) {
+      content.seek(content.length() / 2);
+      content.writeLong(1);
+    }
+    Replica empty = new Replica();
+    FileTransfer transfer = transferLeaderSnapshot("", 0);
+    String failedName =
+        transfer
+            .copyBytes((SnapshotFiles.Import) transfer.prepareImport(empty.hot), Long.MAX_VALUE)
+            .orElseThrow();
+
+    transferLeaderSnapshot(failedName, 0).installInto(empty.hot);
+
+    assertThat(hasFile(empty, damaged)).isFalse();
+    assertThat(hasFile(empty, intact)).isTrue();
+  }
+
+  @Test
   void returnsToTheCheckpointThatIsInProgress() {
     putRecords(1, 100, 10);
     LogPosition position = LogPosition.newBuilder().setIndex(1).build();
@@ -242,6 +282,17 @@ class SealedSegmentsTest {
     replica.storage.putRecord(1, edit.apply(sale).build().toByteArray());
     return loop.<SealedSegment>awaitResult(done -> replica.storage.planSegment(GAP_END, 0, done))
         .getDigest();
+  }
+
+  private FileTransfer transferLeaderSnapshot(String suspectFile, long firstSegmentSequence) {
+    Optional<SnapshotFiles.Export> export =
+        loop.awaitResult(done ->
+            leader.hot.getSnapshotFiles().exportSnapshot(suspectFile, firstSegmentSequence, done));
+    return new FileTransfer(loop, export.orElseThrow());
+  }
+
+  private static boolean hasFile(Replica replica, SealedSegment segment) {
+    return replica.hot.getSegmentFiles().findSize(SegmentFormat.getFileName(segment)).isPresent();
   }
 
   private SealedSegment planSegment() {
