@@ -103,6 +103,19 @@ class InterruptedRebuildTest {
     assertThat(fixture.sentBytes).isLessThan(halfway.getTotalBytes() * 5 / 4);
   }
 
+  /** The store's quiet period and the leader's rejoin delay take 4 s together. */
+  @Test
+  void joinsAfterCatchingUpAlthoughAppendsAreLost() {
+    fixture.submitPaymentsUntil(
+        "the store catches up", () -> isInPhase(RebuildPhase.REBUILD_PHASE_CATCHING_UP));
+    cluster.getNetwork().setAnomalyProbability(0.05);
+    long startMs = fixture.settlement.getNowMs();
+
+    fixture.submitPaymentsUntil("the store joins", fixture::isMember);
+
+    assertThat(fixture.settlement.getNowMs() - startMs).isLessThan(15_000);
+  }
+
   @Test
   void changesToAnotherSourceWhenItsOwnIsLost() {
     source.kill();

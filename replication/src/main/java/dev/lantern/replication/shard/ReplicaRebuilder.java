@@ -81,6 +81,9 @@ final class ReplicaRebuilder {
   /** Whether the replica has waited since the manifest arrived, so that the source may be gone. */
   private boolean isManifestStale;
 
+  /** Once true, a backlog is a retransmission, and no longer keeps the store out of the sets. */
+  private boolean hasCaughtUp;
+
   private String suspectFile = "";
   private ManifestResponse export = ManifestResponse.getDefaultInstance();
   private @Nullable SnapshotDownload download;
@@ -130,7 +133,8 @@ final class ReplicaRebuilder {
     stopTransfer();
     discardImport();
     leaderCommitIndex = range.getCommitIndex();
-    if (state == State.CATCHING_UP && CatchUpPacer.isBacklog(range)) {
+    hasCaughtUp |= leaderCommitIndex <= range.getPrevious().getIndex();
+    if (state == State.CATCHING_UP && !hasCaughtUp && CatchUpPacer.isBacklog(range)) {
       recordProgress();
     } else if (range.getEntriesCount() > 0) {
       activeTicks = SnapshotServer.LEASE_TICKS;
@@ -470,6 +474,7 @@ final class ReplicaRebuilder {
     mayHaveImport = false;
     sources.reset();
     enterState(State.CATCHING_UP);
+    hasCaughtUp = false;
     context.replicatedLog().advanceCommitIndex(applier.getAppliedIndex());
   }
 }

@@ -126,6 +126,26 @@ final class TailFetchTimeoutTest {
   }
 
   @Test
+  void continuesWithTheSourceThatSentTheResult() throws IOException {
+    Topology topology = createTopology(1);
+    FetchNode first = startLogReplica(topology, "log-replica-1", 1 << 20, 4 << 20);
+    FetchNode second = startLogReplica(topology, "log-replica-2", 1 << 20, 4 << 20);
+    FetchNode store = startNode(topology, "store-1", 1 << 20);
+    Fetcher fetcher = store.fetchers.getFirst();
+    first.process.pause();
+    second.process.pause();
+    fetcher.fetchEntries(() -> List.of("log-replica-1", "log-replica-2"), false, _ -> {});
+    world.runFor(SECONDS.toNanos(1));
+    assertThat(fetcher.getSourceNode()).isEqualTo("log-replica-2");
+
+    first.process.resume();
+    world.runFor(MILLISECONDS.toNanos(500));
+
+    assertThat(store.countEntries()).isPositive();
+    assertThat(fetcher.getSourceNode()).isEqualTo("log-replica-1");
+  }
+
+  @Test
   void reportsAStallWhileTheSourcesDiskHangs() throws IOException {
     Topology topology = createTopology(2);
     FetchNode source = startLogReplica(topology, "log-replica-1", 1 << 20, 4 << 20);
