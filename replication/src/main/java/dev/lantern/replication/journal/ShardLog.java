@@ -34,6 +34,8 @@ public final class ShardLog {
   private final AtomicLong readProgress = new AtomicLong();
   private long firstCachedIndex;
   private long cacheBytes;
+  private long pinnedAfterIndex = Long.MAX_VALUE;
+  private long maxPinnedBytes;
   private long changeCount;
   private long durableChangeCount;
   private long rewindCount;
@@ -148,9 +150,17 @@ public final class ShardLog {
 
   /** Allows the entries through {@code entryIndex} to leave memory. */
   public void releaseThrough(long entryIndex) {
-    while (cacheBytes > maxCacheBytes && firstCachedIndex <= entryIndex) {
+    while (cacheBytes > maxCacheBytes
+        && firstCachedIndex <= entryIndex
+        && (firstCachedIndex <= pinnedAfterIndex || cacheBytes > maxPinnedBytes)) {
       evictEntry(firstCachedIndex++);
     }
+  }
+
+  /** Keeps released entries after {@code entryIndex} in memory, up to {@code maxBytes} in all. */
+  public void pinEntriesAfter(long entryIndex, long maxBytes) {
+    pinnedAfterIndex = entryIndex;
+    maxPinnedBytes = maxBytes;
   }
 
   /** Allows the committed entries through {@code entryIndex} to be deleted. */

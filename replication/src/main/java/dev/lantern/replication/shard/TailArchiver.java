@@ -48,6 +48,9 @@ final class TailArchiver implements HistoryTransfers {
   /** What a stale store holds in memory for all shards together. */
   private static final long TOTAL_DELTA_BYTES = 512 << 20;
 
+  /** For the entries after each shard's last delta, in all shards together. */
+  private static final long TOTAL_PINNED_BYTES = 64 << 20;
+
   private static final int DOWNLOAD_TIMEOUT_TICKS = 100;
 
   /** A file that has left the list stays readable this long, for the downloads in progress. */
@@ -324,7 +327,18 @@ final class TailArchiver implements HistoryTransfers {
           list = result.get();
           TailArchive.listFiles(list).forEach(file -> serveFile(file, Long.MAX_VALUE));
           filters.updateFiles(list.getSegmentsList());
+          pinEntriesAfterLastDelta();
         });
+  }
+
+  /** A candidate needs these entries, and a read from disk would queue behind every download. */
+  private void pinEntriesAfterLastDelta() {
+    long endIndex =
+        list.getDeltasCount() == 0
+            ? Long.MAX_VALUE
+            : list.getDeltasList().getLast().getEnd().getIndex();
+    int shardCount = context.loop().topology().getPaymentShardCount();
+    context.log().pinEntriesAfter(endIndex, TOTAL_PINNED_BYTES / shardCount);
   }
 
   private boolean isRetained(String name) {
