@@ -73,11 +73,16 @@ public final class LedgerAudit {
     digest.update(intent.toByteArray());
   }
 
-  public void addRecord(byte[] record) {
-    // Replicas rewrite their files without erased data at different times.
-    ByteBuffer retained = ByteBuffer.allocate(record.length);
-    Records.appendRetainedBytes(record, retained);
-    digest.update(retained.flip());
+  /** Without {@code hasFormat4} nothing is erased, and the digest must equal release 0.3.0's. */
+  public void addRecord(byte[] record, boolean hasFormat4) {
+    if (hasFormat4) {
+      // Replicas rewrite their files without erased data at different times.
+      ByteBuffer retained = ByteBuffer.allocate(record.length);
+      Records.appendRetainedBytes(record, retained);
+      digest.update(retained.flip());
+    } else {
+      digest.update(record);
+    }
     Operation operation = Records.parseOperation(record);
     recordMerchantDifference(
         operation.getMerchant(), operation.getCurrency(), sums.addRecord(operation));

@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.ledger.Ledger;
 import dev.lantern.payments.ledger.LedgerAudit;
 import dev.lantern.payments.operation.References;
@@ -101,6 +102,7 @@ final class LedgerAuditor {
   private final class Run {
     private final long auditId;
     private final boolean hasScope;
+    private final boolean hasFormat4;
     private final long maxRecordCount;
     private final long adoptionCount = checkpoints.getAdoptionCount();
     private final AuditReport.Builder report = AuditReport.newBuilder();
@@ -124,6 +126,7 @@ final class LedgerAuditor {
           checkpoints.findLast(Math.max(scope.getFirstSequence(), minStartSequence));
       this.auditId = command.getAuditId();
       this.hasScope = command.hasAuditScope();
+      this.hasFormat4 = command.getFormatVersion() >= FormatVersions.FORMAT_4;
       this.audit = new LedgerAudit(ledger, start.getSums());
       this.earlierSequences = new ArrayDeque<>(start.getOpenSequencesList());
       this.nextSequence = Math.max(1, start.getEndSequence());
@@ -206,7 +209,7 @@ final class LedgerAuditor {
     }
 
     private void addRecord(byte[] record) {
-      audit.addRecord(record);
+      audit.addRecord(record, hasFormat4);
       report.setReadRecordCount(report.getReadRecordCount() + 1);
     }
 

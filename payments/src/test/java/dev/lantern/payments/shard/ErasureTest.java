@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Records;
@@ -174,6 +175,25 @@ class ErasureTest {
     assertThat(submit(createPayment(OperationKind.SALE, 0)).getOutcome())
         .isEqualTo(Outcome.APPROVED);
     assertThatReplicasAgree();
+  }
+
+  @Test
+  void auditsTheWholeRecordAsRelease030DoesUntilFormat4() {
+    assertThat(computeAuditDigest(FormatVersions.FORMAT_3, "first"))
+        .isEqualTo(computeAuditDigest(FormatVersions.FORMAT_3, "first"))
+        .isNotEqualTo(computeAuditDigest(FormatVersions.FORMAT_3, "other"));
+    assertThat(computeAuditDigest(FormatVersions.FORMAT_4, "first"))
+        .isEqualTo(computeAuditDigest(FormatVersions.FORMAT_4, "other"));
+  }
+
+  private static ByteString computeAuditDigest(int formatVersion, String ciphertext) {
+    SimulatedShards shards = new SimulatedShards(1);
+    shards.setFormatVersion(formatVersion);
+    shards.completeOperation(
+        SimulatedShards.createSale("sale", 500).toBuilder()
+            .setEncryptedCard(ByteString.copyFromUtf8(ciphertext))
+            .build());
+    return shards.auditShard(1).getFirst().getDigest();
   }
 
   /** A new term starts with a pass. */
