@@ -101,6 +101,9 @@ record BatchStatusReader(
             Operations.isRefund(intent.getKind())
                 || (intent.getKind() == OperationKind.SALE
                     && context.profiles().isHostCapture(acquirer)))
+        // A line lacks the network transaction id that renewals cite. An authorization cannot
+        // settle, so it can wait for an inquiry or a void.
+        .filter(intent -> !(intent.getSavesCard() && intent.getIsCapturedSeparately()))
         .map(intent ->
             Transactions.toTransaction(intent).toBuilder()
                 .setKind(Transactions.getSentKind(intent))
