@@ -27,6 +27,7 @@ import dev.lantern.store.warmup.LeaderWarmUp;
 import dev.lantern.store.warmup.RoleObserver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,11 +68,14 @@ public final class StoreProcess {
     StoreProcess process = new StoreProcess(runtime, storageEngine);
     Journal journal = ReplicaProcess.openStoreJournal(runtime, storageEngine);
     ReplicaNode node = ReplicaProcess.startReplicas(runtime, journal, process::openShard);
+    long retentionSeconds =
+        process.erasure.settings().findRetention().map(Duration::toSeconds).orElse(0L);
     ReplicaProcess.reportSettings(
         runtime,
         node,
         settings ->
             settings
+                .setRetentionSeconds(retentionSeconds)
                 .putAllUsageByShard(process.usageByShard)
                 .putAllStoredGatewayValues(process.storedGatewayValues));
     new BackupRoutes(runtime, node).addRoutes();

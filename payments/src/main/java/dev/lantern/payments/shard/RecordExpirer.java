@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
-/** Proposes one term's expiries, oldest segment first, if the operator has set a retention. */
+/** Proposes one term's expiries, oldest segment first, while every store has one retention. */
 final class RecordExpirer {
   private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -126,6 +126,7 @@ final class RecordExpirer {
   private boolean canExpire() {
     ClusterView view = leadership.getClusterView();
     return ClusterFormat.hasFormat4(view)
+        && view.getRetentionSeconds() == retention.orElseThrow().toSeconds()
         && !view.getRecoveryHold()
         && !leadership.isAtCapacity()
         && scheduler.getWallClock().hasReference()

@@ -167,6 +167,22 @@ class RetentionTest {
   }
 
   @Test
+  void expiresNothingUntilEveryStoreHasTheLeadersRetention() {
+    Operation sale = submit(createSale("sale", 500));
+    settleAndCheck();
+
+    for (long agreedDayCount : List.of(0L, 6_000L)) {
+      cluster.agreedRetentionSeconds = TimeUnit.DAYS.toSeconds(agreedDayCount);
+      advanceToDay(601);
+      assertThat(exists(sale)).as("agreedDayCount=%d", agreedDayCount).isTrue();
+    }
+
+    cluster.agreedRetentionSeconds = TimeUnit.DAYS.toSeconds(600);
+    advanceToDay(601);
+    assertThat(exists(sale)).isFalse();
+  }
+
+  @Test
   void expiresNothingByDefault() {
     cluster = new SimulatedShards(1);
     Operation sale = submit(createSale("sale", 500));

@@ -40,6 +40,7 @@ import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,6 +78,7 @@ final class SimulatedShards {
   boolean isRecoveryHold;
   boolean isDraining;
   long recoveryId;
+  long agreedRetentionSeconds;
 
   final Topology topology;
   private final Map<String, Rpc> rpcs = new HashMap<>();
@@ -94,6 +96,7 @@ final class SimulatedShards {
 
   SimulatedShards(int shardCount, long seed, ErasureSettings erasureSettings) {
     this.erasureSettings = erasureSettings;
+    agreedRetentionSeconds = erasureSettings.findRetention().map(Duration::toSeconds).orElse(0L);
     world = new SimulatedWorld(seed);
     topology =
         new Topology(
@@ -343,6 +346,7 @@ final class SimulatedShards {
             .setSettings(settings)
             .setFormatVersion(formatVersion)
             .setRecoveryId(recoveryId)
+            .setRetentionSeconds(agreedRetentionSeconds)
             .setRecoveryHold(isRecoveryHold);
     if (isDraining) {
       view.setPhase(EpochPhase.EPOCH_PHASE_DRAINING);

@@ -62,6 +62,21 @@ final class SettingsPolicy {
     }
   }
 
+  /** Publishes a retention only while every store has it, because an expiry cannot be undone. */
+  void updateRetention(WitnessState.Builder next) {
+    String retiredSite = next.getView().getRetiredSite();
+    List<Long> retentionsSeconds =
+        topology.getNodes(Role.STORE).stream()
+            .filter(store -> next.getStoresInServiceList().contains(store.name()))
+            .filter(store -> !store.location().getLabel().equals(retiredSite))
+            .map(store -> health.getNode(store.name()).findSettings())
+            .map(settings -> settings.map(NodeSettings::getRetentionSeconds).orElse(0L))
+            .distinct()
+            .toList();
+    next.getViewBuilder()
+        .setRetentionSeconds(retentionsSeconds.size() == 1 ? retentionsSeconds.getFirst() : 0);
+  }
+
   /** Changes nothing while the settings of a running node are unknown, as for release 0.1.0. */
   void updateSettings(ClusterView.Builder next) {
     List<Voter> voters = new ArrayList<>();

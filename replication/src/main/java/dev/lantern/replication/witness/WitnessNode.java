@@ -364,6 +364,7 @@ public final class WitnessNode {
       applyCommands(next);
       settings.updateSettings(next.getViewBuilder());
       settings.updateReplicaCount(next);
+      settings.updateRetention(next);
       recordWitnesses(next);
       if (new FormatUpgrade(topology, health).raiseVersion(next.getViewBuilder())) {
         eventLog.accept("Every node runs this release: formatVersion=" + ClusterFormat.CURRENT);

@@ -86,6 +86,19 @@ final class SettingsPolicyTest {
   }
 
   @Test
+  void publishesARetentionOnlyWhileEveryStoreHasIt() {
+    startCluster();
+
+    restartNodes("a-store", settings -> settings.setRetentionSeconds(600));
+    assertThat(cluster.getView().getRetentionSeconds()).isZero();
+    restartNodes("b-store", settings -> settings.setRetentionSeconds(600));
+    assertThat(cluster.getView().getRetentionSeconds()).isEqualTo(600);
+    restartNodes("b-store-1", settings -> settings.setRetentionSeconds(60));
+    assertThat(cluster.getView().getRetentionSeconds()).isZero();
+    assertNoFault();
+  }
+
+  @Test
   void keepsItsKeyWhenEveryGatewayGetsAnother() {
     startCluster();
 
