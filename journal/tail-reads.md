@@ -177,3 +177,18 @@ The sandbox had 8 cores, 72 shards, two loops on each store, the light JVM and 1
 These are single runs on a shared machine, so only the snapshots are a measure of the changes. The takeover of 7 million payments was not repeated,
 and its refusals of 48 to 70 s stand. About 810 of the 867 had arrived during the gap. By reading, their intents were retransmitted to a cold leader just before the
 send deadline, and committed after it. The third run has the gateway's fix for that.
+
+## Second scans and queued reads
+
+All times are from the simulator, one run each.
+
+| Fault | Change | Takeover |
+| --- | --- | --- |
+| A candidate's request replaced a follower's, and the log replica discarded the finished read and repeated it. Each repeat restarted the shared scan | A finished read is sent if it is a prefix of the newest request | 23.75 s to 14.5 s |
+| A stall of 0.9 s moved the candidates to the other log replica. They stayed there although the first one answered first | A fetcher continues with the sender of the result | 14.5 s to 12 s |
+| The entries after a shard's last delta had left memory. Their read queued behind the downloads, which waited for the new leaders' writes | Log replicas keep these entries in memory, up to 64 MiB | Over 99 s to 10.25 s |
+
+The first two rows are the second case of `copiesATailThatTakesSecondsInOneTerm`. With the first change alone, seeds 1 to 4 took 10.75 to 15.5 s;
+the longest had a log replica that needs nearly that long for one scan. After the third change, ten tails of 150 kB to 1.2 MB took 7 to 19.75 s.
+
+A log replica's background thread still serves downloads and reads of entries in arrival order. Priorities were not tried.

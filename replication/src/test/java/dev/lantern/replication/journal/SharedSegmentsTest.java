@@ -60,6 +60,21 @@ final class SharedSegmentsTest {
   }
 
   @Test
+  void keepsPinnedEntriesInMemoryUpToTheLimit() {
+    ByteString entry = createEntry(100);
+    busyLog.pinEntriesAfter(2, 3L * entry.size());
+    List<Long> cachedCounts = new ArrayList<>();
+
+    for (int count = 0; count < 6; count++) {
+      busyLog.appendEncodedEntry(entry);
+      busyLog.releaseThrough(busyLog.getLastIndex());
+      cachedCounts.add(busyLog.getCacheBytes() / entry.size());
+    }
+
+    assertThat(cachedCounts).containsExactly(0L, 0L, 1L, 2L, 3L, 3L);
+  }
+
+  @Test
   void endsAReadWhoseEntriesAreCompactedBeforeItStarts() {
     fillJournal();
     // The read is issued before the trim, and reaches the disk after the compaction.
