@@ -9,16 +9,20 @@ Each file records one decision: the problem, the options with their numbers, and
 - [A brief step of all clocks](clock-steps.md)
 - [A load generator that connects as merchants do](pooled-load.md)
 - [A store's warm-up through real replication](warm-standby.md)
+- [A takeover that does not wait for the tail](tail-independent-takeover.md)
+- [Acquirer links that outlive a site](acquirer-relay.md)
 - [Adaptive weights and timeouts for acquirers](acquirer-weights.md)
 - [Admission control](admission-control.md)
 - [An export's time is proportional to the stored bytes](export-of-large-metadata.md)
 - [An idle cluster, and its start](idle-cost.md)
+- [Authorize, then capture](authorize-then-capture.md)
 - [Backup and restore](backup.md)
 - [Batching in the replicas](replica-batching.md)
 - [Captures and refunds that wait for their acquirer](deferred-operations.md)
 - [Closing a batch under a backlog of authorizations](close-under-a-backlog.md)
 - [Closing a large batch at a distance](closing-at-a-distance.md)
 - [Closing, reading and rebuilding a large ledger beside live payments](settlement-close.md)
+- [Cold storage](cold-storage.md)
 - [Compatibility with existing Stripe integrations](stripe-compatibility.md)
 - [Connections and routing](acquirer-routing.md)
 - [Copying a tail, and telling slow from dead](tail-reads.md)
@@ -28,6 +32,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Currency units](currency-units.md)
 - [Customers and saved cards](customers-and-saved-cards.md)
 - [Dialect files, opaque ids and routing rules](acquirer-dialects.md)
+- [Disputes](disputes.md)
+- [Erasure](erasure.md)
 - [HAProxy in place of the edge](ingress-alternatives.md)
 - [How to resolve payments in doubt](resolution-policy.md)
 - [Ids of stored cards](stored-card-ids.md)
@@ -41,6 +47,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [One mechanism for payments, captures and refunds](operation-protocol.md)
 - [One write-ahead journal for each node](journal-layout.md)
 - [Parameters without an effect](unsupported-parameters.md)
+- [Paying each balance once](payouts.md)
 - [Peer transport](peer-transport.md)
 - [Polling periods, rounds and the number of loops](polling-periods.md)
 - [Power loss and packet loss on separate machines](packet-and-power-loss.md)
@@ -61,10 +68,12 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Starting a process, and the whole cluster](start-up.md)
 - [Storage engine](storage-engine.md)
 - [The card networks' decline codes](decline-codes.md)
-- [The edge](edge.md)
+- [The collapses at 24,000/s were a backlog of the warm-up](cold-start-backlog.md)
 - [The edge's and the gateway's cost: a direct path for TLS data](direct-tls.md)
+- [The edge](edge.md)
 - [The gateway's cost, and pacing](gateway-cost.md)
 - [The gateway's request path](gateway-request-path.md)
+- [The order in which an edge releases a takeover's backlog](release-order.md)
 - [The sandbox and the real-process fault tests](sandbox.md)
 - [The stores' cache misses and rounds](store-cache-misses.md)
 - [The takeover gap at peak](takeover-gap.md)
@@ -84,6 +93,7 @@ Each file records one decision: the problem, the options with their numbers, and
 
 ## Measurements and reviews
 
+- [A large ledger: generating it, checking it, and bounding memory](large-ledger.md)
 - [Code review](code-review.md)
 - [Earlier figures](earlier-figures.md)
 - [Incident figures](incident-figures.md)
@@ -91,15 +101,18 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Long fault runs](fault-campaigns.md)
 - [Review as a new user](new-user-review.md)
 - [Review of loosened tests, and a second reading of the changes](review-changed-tests.md)
+- [Review of payouts, disputes and captures at hosts](review-payouts-and-disputes.md)
 - [Review of rebuilds, takeovers and the upgrade](review-recovery.md)
 - [Review of recovery and settlement](review-settlement.md)
 - [Review of sealed segments](review-segments.md)
 - [Review of the checkout and settlement changes after 0.3.0](review-checkout-and-settlement.md)
 - [Review of the edge's sessions, the batching and the webhook lookups](review-edge-and-batching.md)
 - [Review of the merchant path](review-merchant-path.md)
+- [Review of the redesign of history](review-cold-history.md)
 - [Review of the two-path commit rule and of moves for slowness](review-commit-rule.md)
 - [Review of the witness layouts, the early upload, dialects and credits](review-witnesses-and-settlement.md)
 - [Review of two-step PaymentIntents, customers and browser keys](review-two-step-and-customers.md)
 - [Tests that changed after 0.2.0](review-changed-tests-0.3.0.md)
+- [The main job at full size](full-size.md)
 - [The testers' scripts on the fixed code](reproduction-runs.md)
 - [Where the time goes](where-the-time-goes.md)
