@@ -99,6 +99,7 @@ final class LifecycleApiIT extends CustomerCases {
     merchant.get("/v1/payouts");
     checkCustomerRoutes(createMerchant(), createMerchant());
     WebhookEndpointChecks.checkRoutes(createMerchant(), createMerchant());
+    checkRedactionRoutes(createMerchant(), other);
     merchant.get("/v1/disputes");
     // A dispute and a payout need a close, so DisputeIT and PayoutIT retrieve them.
     assertThat(openApi.listUncoveredOperations()).isSubsetOf("retrieveDispute", "retrievePayout");
@@ -426,5 +427,25 @@ final class LifecycleApiIT extends CustomerCases {
     Response page = merchant.get(path + "?" + query);
     assertThat(page.listTexts("/id")).as(query).isEqualTo(expectedIds);
     assertThat(page.getJson("/has_more").asBoolean()).as(query).isEqualTo(expectedHasMore);
+  }
+
+  private static void checkRedactionRoutes(MerchantClient owner, MerchantClient other) {
+    String jobs = "/v1/privacy/redaction_jobs";
+    String paymentId = owner.post(PAYMENTS, SALE + "&description=Personal").getId();
+    String form = "objects[payment_intents][]=" + paymentId;
+    String canceledJob = jobs + "/" + owner.post(jobs, form).requireSuccess().getId();
+    String job = jobs + "/" + owner.post(jobs, form).requireSuccess().getId();
+
+    assertThat(other.post(jobs, form).describeError()).contains("resource_missing");
+    assertThat(
+            List.of(other.get(job), other.post(job + "/run", ""), other.post(job + "/cancel", "")))
+        .allSatisfy(
+            response -> assertThat(response.describeError()).startsWith("404 resource_missing"));
+    assertThat(owner.post(canceledJob + "/cancel", "").getText("/status")).isEqualTo("canceled");
+    assertThat(owner.get(PAYMENTS + "/" + paymentId).getText("/description")).isEqualTo("Personal");
+    owner.post(job + "/run", "").requireSuccess();
+    assertThat(owner.get(job).getText("/status")).isEqualTo("succeeded");
+    assertThat(owner.get(PAYMENTS + "/" + paymentId).getText("/description"))
+        .isNotEqualTo("Personal");
   }
 }
