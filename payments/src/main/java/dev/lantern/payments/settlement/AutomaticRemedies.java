@@ -18,6 +18,7 @@ import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.tables.ExceptionTable;
 import dev.lantern.payments.settlement.tables.LostReferences;
+import dev.lantern.payments.settlement.tables.SaleCaptures;
 import dev.lantern.payments.settlement.tables.SettlementTables;
 import dev.lantern.payments.settlement.tables.ShardBatches;
 import dev.lantern.payments.settlement.tables.TransactionChecker;
@@ -57,6 +58,12 @@ record AutomaticRemedies(SettlementTables tables, ExceptionTable exceptions) {
         Remedy remedy = startRemedy(exception, batches, command.getRefundLimit(), mayResubmit);
         boolean isClosed = FINAL_REMEDIES.contains(remedy);
         exceptions.raiseException(exception.toBuilder().setRemedy(remedy).setIsClosed(isClosed));
+        if (existing != null && remedy == Remedy.RESUBMITTED) {
+          // The sale has missed two batches. A leader's count of failed calls ends with its term.
+          new SaleCaptures(tables)
+              .markRefused(
+                  exception.getKey().getAcquirer(), exception.getTransaction().getReference());
+        }
       }
     }
   }

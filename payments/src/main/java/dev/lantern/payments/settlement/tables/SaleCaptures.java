@@ -16,20 +16,23 @@ import dev.lantern.payments.settlement.proto.SettlementException;
 public record SaleCaptures(SettlementTables tables) {
   public void applyResults(CaptureResults results) {
     String acquirer = results.getAcquirer();
-    for (long reference : results.getRefusedSalesList()) {
-      if (tables.getCaptures().findEntry(acquirer, reference) instanceof CaptureEntry entry
-          && !entry.getIsRefused()) {
-        tables.getCaptures().markRefused(entry);
-        tables
-            .getExceptions()
-            .raiseException(
-                SettlementException.newBuilder()
-                    .setKey(createKey(entry))
-                    .setBatchId(tables.getBatches(acquirer).getBatchId(reference))
-                    .setTransaction(entry.getSale()));
-      }
-    }
+    results.getRefusedSalesList().forEach(reference -> markRefused(acquirer, reference));
     results.getCapturedSalesList().forEach(reference -> endCapture(acquirer, reference));
+  }
+
+  /** Raises an exception once for the sale with {@code reference}, if its capture is queued. */
+  public void markRefused(String acquirer, long reference) {
+    if (tables.getCaptures().findEntry(acquirer, reference) instanceof CaptureEntry entry
+        && !entry.getIsRefused()) {
+      tables.getCaptures().markRefused(entry);
+      tables
+          .getExceptions()
+          .raiseException(
+              SettlementException.newBuilder()
+                  .setKey(createKey(entry))
+                  .setBatchId(tables.getBatches(acquirer).getBatchId(reference))
+                  .setTransaction(entry.getSale()));
+    }
   }
 
   /** Removes the capture of the sale with {@code reference} from the queue, if it is there. */
