@@ -24,6 +24,9 @@ final class SlowSchedule {
   private static final long MAX_STALL_MILLIS = 2_000;
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** No longer than the shortest election timeout, so a lost leader still fails the schedule. */
+  private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private enum Scenario {
     SLOW_ACTIVE_SITE,
     SLOW_LEADER,
@@ -194,6 +197,10 @@ final class SlowSchedule {
     world.runFor(INCIDENT_NANOS);
     repair.run();
     world.runFor(TimeUnit.SECONDS.toNanos(3));
+    // There is no view while one witness hands the group to another.
+    if (cluster.getView().getEpoch() == 0) {
+      world.runUntil(() -> cluster.getView().getEpoch() > 0, HANDOVER_TIMEOUT_NANOS);
+    }
     requireInvariant(cluster.getView().getEpoch() == expectedEpoch, invariant);
   }
 
