@@ -103,18 +103,34 @@ final class Election implements ShardRole {
    * Returns the latest base that is safe without knowing what the other site holds (R4): the start
    * of this log, unless there is an installed base that this log includes. That one must not move,
    * although a rebuilt log starts after it. A sealed log replica's tail starts at an earlier base.
+   * The other site can lack the start of a rebuilt log, so an earlier known base takes precedence
+   * if a sealed log replica has the entries between the two.
    */
   private LogPosition findConservativeBase() {
     if (configuration.getInstalledTerm() > 0 && context.holdsBase(configuration)) {
       return configuration.getBase();
     }
     long index = context.log().getStart().getIndex();
+    LogPosition knownBase = context.replicatedLog().getKnownBase();
+    if (knownBase.getIndex() < index && hasSealedTailFrom(knownBase)) {
+      return knownBase;
+    }
     for (Map.Entry<Member, LogSummary> sealed : sealedLogs.entrySet()) {
       if (context.isLogReplica(sealed.getKey().getNode())) {
         index = Math.max(index, sealed.getValue().getStartIndex());
       }
     }
     return context.log().getPositionAt(Math.min(index, context.replicatedLog().getCommitIndex()));
+  }
+
+  /** Returns whether a sealed log replica has every entry from {@code base} to this log's start. */
+  private boolean hasSealedTailFrom(LogPosition base) {
+    return sealedLogs.entrySet().stream()
+        .filter(sealed -> context.isLogReplica(sealed.getKey().getNode()))
+        .map(Map.Entry::getValue)
+        .anyMatch(summary ->
+            summary.getStartIndex() <= base.getIndex()
+                && context.log().containsPosition(summary.getLast()));
   }
 
   void updateConfiguration(ShardConfiguration newConfiguration) {
