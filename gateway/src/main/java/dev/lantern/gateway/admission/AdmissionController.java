@@ -259,7 +259,7 @@ public final class AdmissionController {
      * Takes the queue delays at the end of a request that took its credit at {@code startNanos}.
      */
     private void recordDelay(long startNanos, long nowNanos) {
-      long delayNanos = loopDelay.getDelayNanos() - ALLOWED_LOOP_DELAY_NANOS;
+      long delayNanos = loopDelay.getStandingDelayNanos() - ALLOWED_LOOP_DELAY_NANOS;
       int storeShard = number;
       if (number == ANY_SHARD) {
         storeShard = 1 + scheduler.getRandom().nextInt(creditCounts.length);
@@ -268,7 +268,7 @@ public final class AdmissionController {
       }
       limit.recordUsage(queue.getOpenCount());
       limit.recordDelay(
-          Math.max(delayNanos, storeDelays.applyAsLong(storeShard)), startNanos, nowNanos);
+          Math.max(delayNanos, storeDelays.applyAsLong(storeShard)), /* weight= */ 1, startNanos, nowNanos);
     }
   }
 

@@ -93,14 +93,14 @@ final class CreditLimit {
    * Reports the delay that a request met which was outstanding from {@code startNanos} until now.
    * The geometric mean of an interval counts, so one pause among prompt samples does not.
    */
-  void recordDelay(long delayNanos, long startNanos, long nowNanos) {
+  void recordDelay(long delayNanos, int weight, long startNanos, long nowNanos) {
     // An older request shows the effect of an earlier limit.
     if (startNanos - intervalStartNanos < 0) {
       return;
     }
-    logDelaySum += Math.log(delayNanos + DELAY_OFFSET_NANOS);
-    roundTripSumNanos += nowNanos - startNanos;
-    sampleCount++;
+    logDelaySum += weight * Math.log(delayNanos + DELAY_OFFSET_NANOS);
+    roundTripSumNanos += weight * (nowNanos - startNanos);
+    sampleCount += weight;
     long elapsedNanos = startNanos - intervalStartNanos;
     if (elapsedNanos >= INTERVAL_NANOS) {
       if (elapsedNanos >= IDLE_TIMEOUT_NANOS && peakUsage < getCount()) {

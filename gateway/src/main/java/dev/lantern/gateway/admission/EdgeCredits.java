@@ -93,13 +93,13 @@ public final class EdgeCredits {
     }
   }
 
-  private void recordSample() {
+  private void recordSample(int weight) {
     long nowNanos = scheduler.getMonotonicNanos();
     backlogNanos = backlogs.getAsLong();
     periodNumber = Math.floorDiv(nowNanos, USAGE_PERIOD_NANOS);
     long delayNanos = Math.max(loopDelay.getDelayNanos(), backlogNanos / BACKLOG_DIVISOR);
     long roundTripNanos = ROUND_TRIP_NANOS + Math.min(delayNanos, ROUND_TRIP_NANOS);
-    limit.recordDelay(delayNanos, nowNanos - roundTripNanos, nowNanos);
+    limit.recordDelay(delayNanos, weight, nowNanos - roundTripNanos, nowNanos);
   }
 
   private static CreditLimit.Bounds computeBounds(int sessionCount) {

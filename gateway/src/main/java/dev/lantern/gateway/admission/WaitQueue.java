@@ -4,6 +4,7 @@ import dev.lantern.common.fairness.FairQueue;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.request.RefusalReason;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -52,6 +53,9 @@ public final class WaitQueue<T> {
   // below the virtual time while the merchants' bursts alone exceed the capacity.
   private long tickServedTime = Long.MIN_VALUE;
   private long servedTime;
+
+  /** These requests still count in their merchants' backlogs. */
+  private long outOfTurnCount;
 
   private int tickArrivalCount;
   private int tickDepartureCount;
@@ -105,6 +109,26 @@ public final class WaitQueue<T> {
     return requests.removeFirst();
   }
 
+  /** Returns whether one merchant has sent over half of the requests since the queue formed. */
+  public boolean hasDominantMerchant() {
+    return !isEmpty() && 2 * getBacklogCount(requests.getLast().getKey()) > getSize() + outOfTurnCount;
+  }
+
+  /** Returns the request that has waited longest. The queue must not be empty. */
+  public T getOldestRequest() {
+    return Objects.requireNonNull(findOldestEntry().getItem());
+  }
+
+  /** Removes the request of {@link #getOldestRequest} to serve it out of its fair turn. */
+  public T removeOldestRequest() {
+    tickDepartureCount++;
+    outOfTurnCount++;
+    FairQueue.Entry<T> entry = findOldestEntry();
+    // No turn has passed, so the fair rate must not seem to be higher.
+    tickServedTime = getServedTime();
+    return requests.removeEntry(entry);
+  }
+
   /** Removes the request of {@code entry}, unless it has left. */
   public void cancelRequest(FairQueue.Entry<T> entry) {
     if (entry.getItem() != null) {
@@ -143,6 +167,7 @@ public final class WaitQueue<T> {
     emptyTickCount = requests.isEmpty() ? emptyTickCount + 1 : 0;
     if (emptyTickCount >= IDLE_TICK_COUNT) {
       emptyTickCount = 0;
+      outOfTurnCount = 0;
       requests.forgetUsage();
     }
     if (requests.isEmpty()) {
@@ -161,6 +186,13 @@ public final class WaitQueue<T> {
     tickServedTime = Long.MIN_VALUE;
     tickArrivalCount = 0;
     tickDepartureCount = 0;
+  }
+
+  private FairQueue.Entry<T> findOldestEntry() {
+    while (arrivals.element().entry().getItem() == null) {
+      arrivals.remove();
+    }
+    return arrivals.element().entry();
   }
 
   private long getServedTime() {

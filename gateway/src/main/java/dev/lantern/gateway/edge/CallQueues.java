@@ -18,20 +18,31 @@ import java.util.function.BiConsumer;
  * <p>A new call is <em>queued</em> in fair order by merchant. A call that an outage has delayed, or
  * that must be repeated, is <em>held</em>, oldest first, and is never shed as an excess. The two
  * kinds take turns. Merchants within their share may overdraw the credits, and so pass both.
+ *
+ * <p>After a takeover all calls leave in the order of their arrival, for as long as the oldest is
+ * still in time for its checkout and no merchant floods. Fair order would put the whole backlog on the largest merchants,
+ * and fail their checkouts (journal/release-order.md).
  */
 final class CallQueues {
   /** Outlasts the backlog of retries that follows a takeover. */
   private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A checkout's 3 s, less the time that a cold cluster adds to a call that it has received. */
+  private static final long MAX_TIMELY_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(2_600);
+
+  private final Scheduler scheduler;
   private final MerchantKeys merchantKeys;
   private final WaitQueue<MerchantCall> queuedCalls;
   private final Queue<MerchantCall> heldCalls =
       new PriorityQueue<>(Comparator.comparingLong(call -> call.number));
   private long replayCount;
   private boolean isHeldTurn;
+  private long recoveryEndNanos;
 
   /** {@code refuser} receives each queued call that is shed. */
   CallQueues(Scheduler scheduler, BiConsumer<MerchantCall, RefusalReason> refuser) {
+    this.scheduler = scheduler;
+    recoveryEndNanos = scheduler.getMonotonicNanos();
     merchantKeys = new MerchantKeys(scheduler);
     queuedCalls = new WaitQueue<>(scheduler, QUEUE_TIMEOUT_NANOS, refuser);
     scheduler.schedulePeriodically(WaitQueue.TICK_NANOS, queuedCalls::runTick);
@@ -52,6 +63,16 @@ final class CallQueues {
 
   boolean hasQueuedCalls() {
     return !queuedCalls.isEmpty();
+  }
+
+  /** Returns whether the waiting calls now leave in the order of their arrival. */
+  boolean isInArrivalOrder() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (getSize() == 0 || nowNanos - recoveryEndNanos >= 0 || queuedCalls.hasDominantMerchant()) {
+      return false;
+    }
+    MerchantCall oldest = isOldestCallHeld() ? heldCalls.element() : queuedCalls.getOldestRequest();
+    return nowNanos - oldest.arrivalNanos < MAX_TIMELY_AGE_NANOS;
   }
 
   /** Returns whether the next queued call may overdraw a session's credits. */
@@ -82,6 +103,7 @@ final class CallQueues {
     while (hasQueuedCalls()) {
       heldCalls.add(queuedCalls.removeRequest());
     }
+    recoveryEndNanos = scheduler.getMonotonicNanos() + AdmissionController.TAKEOVER_BACKLOG_NANOS;
     queuedCalls.suspendShedding(AdmissionController.TAKEOVER_BACKLOG_NANOS);
   }
 
@@ -119,17 +141,23 @@ final class CallQueues {
 
   /** Sends calls while {@code session} has credits, and held ones only if {@code mayRelease}. */
   void sendCalls(GatewaySession session, boolean mayRelease) {
-    while (true) {
-      boolean canSend = session.hasCredit(hasLightCall());
-      if (canSend && mayRelease && hasHeldCalls() && (isHeldTurn || !hasQueuedCalls())) {
+    while ((hasQueuedCalls() || (mayRelease && hasHeldCalls()))
+        && session.hasCredit(hasLightCall())) {
+      boolean isInArrivalOrder = isInArrivalOrder();
+      boolean isHeldNext = isInArrivalOrder ? isOldestCallHeld() : isHeldTurn || !hasQueuedCalls();
+      if (mayRelease && hasHeldCalls() && isHeldNext) {
         releaseCall(heldCalls.remove(), session);
-      } else if (canSend && hasQueuedCalls()) {
-        isHeldTurn = true;
-        session.sendRequest(queuedCalls.removeRequest());
       } else {
-        return;
+        isHeldTurn = true;
+        session.sendRequest(
+            isInArrivalOrder ? queuedCalls.removeOldestRequest() : queuedCalls.removeRequest());
       }
     }
+  }
+
+  private boolean isOldestCallHeld() {
+    return heldCalls.peek() instanceof MerchantCall held
+        && (!hasQueuedCalls() || held.number < queuedCalls.getOldestRequest().number);
   }
 
   /** An abandoned call is not repeated (I2). The dispatcher's next sweep ends it. */

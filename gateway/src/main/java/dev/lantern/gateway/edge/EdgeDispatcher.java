@@ -179,7 +179,7 @@ public final class EdgeDispatcher implements MerchantHandler {
       queues.queueCall(call);
       if (queues.hasLightCall()
           && gateways.selectSession(/* mayOverdraw= */ true) instanceof GatewaySession session) {
-        queues.sendCalls(session, /* mayRelease= */ false);
+        queues.sendCalls(session, queues.isInArrivalOrder() && gateways.isPreferred(session));
       }
     } else {
       queues.holdCall(call);

@@ -107,6 +107,8 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     active.setServing(false);
     runFor(20);
     sendRequests(5_000);
+    // The backlog is too old for its checkouts, so it no longer precedes every new request.
+    runFor(3_000);
     standby.setServing(true);
     runFor(100);
     // Up to three round trips with the credits of a cold gateway.

@@ -27,6 +27,7 @@ final class FloodTest {
 
   private enum Flood {
     PAYMENTS,
+    RETRIES,
     POLLING,
     INVALID_KEYS
   }
@@ -78,13 +79,36 @@ final class FloodTest {
   @MethodSource("listSeeds")
   void releasesTheBacklogOfATakeoverInTimeForEveryCheckout(long seed) {
     Traffic traffic = new Traffic(seed);
-    traffic.cluster.setServing(false, 1);
-    Period gap = traffic.offerTraffic(0.3, Flood.PAYMENTS, 0, 1_700);
-    traffic.cluster.setServing(true, 2);
+    Period gap = traffic.takeOver(0.3);
     Period after = traffic.offerTraffic(0.3, Flood.PAYMENTS, 0, 5_000);
     traffic.offerTraffic(0.3, Flood.PAYMENTS, 0, 4_000);
 
     assertThat(gap.getFailedCount() + after.getFailedCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void spreadsTheBacklogOfARetryStormOverAllMerchants(long seed) {
+    Traffic traffic = new Traffic(seed);
+    Period gap = traffic.takeOver(0.3);
+    Period storm = traffic.offerTraffic(0.3, Flood.RETRIES, 1, 4_000);
+    traffic.offerTraffic(0.3, Flood.PAYMENTS, 0, 5_000);
+
+    // A tenth of a second of traffic.
+    assertThat(gap.getFailedCount() + storm.getFailedCount()).isLessThan(storm.checkedCount / 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void returnsToFairOrderIfAFloodFollowsATakeover(long seed) {
+    Traffic traffic = new Traffic(seed);
+    Period gap = traffic.takeOver(0.3);
+    Period onset = traffic.offerTraffic(0.3, Flood.PAYMENTS, 3, 5_000);
+    Period late = traffic.offerTraffic(0.3, Flood.PAYMENTS, 3, 2_000);
+    traffic.offerTraffic(0.3, Flood.PAYMENTS, 0, 4_000);
+
+    assertThat(gap.getFailedCount() + onset.getFailedCount() + late.getFailedCount()).isZero();
+    assertThat(late.extraMillis.getValueAtPercentile(50)).isLessThan(MAX_EXTRA_MILLIS);
   }
 
   /** The requests that were sent in one period, and the payments that were served in it. */
@@ -153,6 +177,14 @@ final class FloodTest {
       return late;
     }
 
+    /** Returns a gap of 1.7 s, after which the gateways serve in a new epoch. */
+    Period takeOver(double zipfLoad) {
+      cluster.setServing(false, 1);
+      Period gap = offerTraffic(zipfLoad, Flood.PAYMENTS, 0, 1_700);
+      cluster.setServing(true, 2);
+      return gap;
+    }
+
     /** Offers Poisson arrivals. The loads are multiples of the capacity. */
     Period offerTraffic(double zipfLoad, Flood flood, double floodLoad, int durationMillis) {
       currentPeriod = new Period();
@@ -162,18 +194,26 @@ final class FloodTest {
       while (cluster.world.getNowNanos() < endNanos) {
         cluster.world.runFor((long) (random.nextExponential() / load / shape.getCapacity() * 1e9));
         if (random.nextDouble(load) < zipfLoad) {
-          int merchant = (int) Math.pow(MERCHANT_COUNT, random.nextDouble());
+          int merchant = drawMerchant();
           sendRequest("POST", merchant, merchant, merchant >= firstCheckedMerchant);
           continue;
         }
         int connection = -random.nextInt(100);
         switch (flood) {
           case PAYMENTS -> sendRequest("POST", FLOOD_MERCHANT, connection, false);
+          case RETRIES -> {
+            int merchant = drawMerchant();
+            sendRequest("POST", merchant, merchant, false);
+          }
           case POLLING -> sendRequest("GET", 1, connection, false);
           case INVALID_KEYS -> sendRequest("POST", -random.nextInt(1, 1 << 30), connection, false);
         }
       }
       return currentPeriod;
+    }
+
+    private int drawMerchant() {
+      return (int) Math.pow(MERCHANT_COUNT, random.nextDouble());
     }
 
     private void sendRequest(String method, int merchant, int connection, boolean isChecked) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -99,6 +100,19 @@ final class ModelCluster implements EdgeDispatcher.Host {
           ClusterView.newBuilder().setRevision(epoch).setEpoch(epoch).setActiveSite("a").build());
       gateway.service.publishStatus();
     }
+  }
+
+  /** Stops each gateway loop for a share of the time, in pauses as long as {@code pauses} draws. */
+  void startPauses(double timeShare, LongSupplier pauses) {
+    gateways.forEach(gateway -> schedulePause(gateway.processor, timeShare, pauses));
+  }
+
+  private void schedulePause(Processor processor, double timeShare, LongSupplier pauses) {
+    long pauseNanos = pauses.getAsLong();
+    processor.spendTime(pauseNanos / processor.paymentNanos);
+    double runningNanos = world.getRandom().nextDouble(2) * pauseNanos * (1 / timeShare - 1);
+    world.schedule(
+        pauseNanos + (long) runningNanos, () -> schedulePause(processor, timeShare, pauses));
   }
 
   @Override
