@@ -36,6 +36,12 @@ public final class EdgeCredits {
   /** A short backlog keeps the stores busy and is in fair order, so it counts less than a delay. */
   private static final int BACKLOG_DIVISOR = 5;
 
+  /** A loop that was idle this recently has capacity to spare, and its delay is a pause. */
+  private static final long IDLE_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("m", 300));
+
+  /** What such a delay counts as. It stops the credits' growth, and does not lower them. */
+  private static final long PAUSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   /** An estimate for the edges, which affects only the size of each correction. */
   private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -49,11 +55,13 @@ public final class EdgeCredits {
   private long periodNumber;
   private int sessionCount = 1;
   private long backlogNanos;
+  private long lastIdleNanos;
 
   /** {@code backlogs} returns the time that the requests which wait in the loop need to start. */
   public EdgeCredits(Scheduler scheduler, LongSupplier backlogs) {
     this.scheduler = scheduler;
     this.backlogs = backlogs;
+    this.lastIdleNanos = scheduler.getMonotonicNanos();
     this.loopDelay = new LoopDelay(scheduler, this::recordSample);
     this.limit = new CreditLimit(computeBounds(1), scheduler.getMonotonicNanos());
   }
@@ -97,7 +105,9 @@ public final class EdgeCredits {
     long nowNanos = scheduler.getMonotonicNanos();
     backlogNanos = backlogs.getAsLong();
     periodNumber = Math.floorDiv(nowNanos, USAGE_PERIOD_NANOS);
-    long delayNanos = Math.max(loopDelay.getDelayNanos(), backlogNanos / BACKLOG_DIVISOR);
+    lastIdleNanos = weight > 1 ? nowNanos : lastIdleNanos;
+    long maxDelayNanos = nowNanos - lastIdleNanos < IDLE_MEMORY_NANOS ? PAUSE_DELAY_NANOS : Long.MAX_VALUE;
+    long delayNanos = Math.max(Math.min(loopDelay.getDelayNanos(), maxDelayNanos), backlogNanos / BACKLOG_DIVISOR);
     long roundTripNanos = ROUND_TRIP_NANOS + Math.min(delayNanos, ROUND_TRIP_NANOS);
     limit.recordDelay(delayNanos, weight, nowNanos - roundTripNanos, nowNanos);
   }
