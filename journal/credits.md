@@ -118,7 +118,7 @@ The model has 32 such edges and two gateway loops that pause for 30 or 50% of th
 | The minimum of 30 to 60 ms | 87 to 97% | **80%** | Only for the shards' credits. Its lag makes the edges' oscillate |
 | The same, less 30 ms after a takeover | 81 to 98% | Not run | No: a storm at 1.4 x cost up to 1.3 s |
 | **Idle time weighs by its length** | 79 to 94% | 100% | Kept |
-| That, and no decrease within 250 ms of idle time | 80 to 96% | **87%** | No |
+| That, and no decrease within 250 ms of idle time | 80 to 96% | **87%** | No; commit a210d598 |
 
 The gain in the model is small. `EdgeCreditsTest` has the pattern of the real run, which has not been repeated with this change.
 
