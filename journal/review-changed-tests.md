@@ -175,3 +175,22 @@ Another model that did not write them read two further changes of the audit.
 | --- | --- |
 | An adopted capture (6d8c3d8a) | As strict. It is still limited to payments in the gap, and now needs the one code that docs/api.md gives for that retry, where any response with a succeeded payment counted before |
 | `wait-for-format 3` in place of 2 (5ffb1694) | Not a limit: the step waits for the end of the upgrade, whose format is now 3 |
+
+## Tests that changed after af1134b6
+
+A model that wrote none of these changes read their differences, up to 6cecab02, and ran none of them. The reviews of
+[cold storage](review-cold-history.md#changed-tests) and of [payouts](review-payouts-and-disputes.md#changed-tests) judge the others. No line changed only a number.
+
+| Change | Verdict |
+| --- | --- |
+| `SlowSchedule.finishIncident` waits up to 250 ms for a witness leader (975065f5) | As strict about the epoch: epochs only rise, so a later read hides no extra move, and the wait starts only without a leader. **Looser in one case that no invariant names:** an unplanned election that ends within the wait now passes. The comment's "a lost leader still fails" holds only for a loss at that instant |
+| `EdgeDispatcherTest.releasesABacklog...` ages its backlog by 3 s (cd044b71) | **A changed expectation, and narrower.** The assertions are the same, but with the old input a new request no longer passes, by design. No test asserts the order of a backlog under 2.6 s against new requests: `FloodTest` checks only that checkouts succeed. [The one pair of real runs](release-order.md#on-real-processes) does not support the design, so restore the input if it is removed |
+| `RequestQueueingTest.withholdsNoCredits...` | Its subject is as strict: the backlog time is 0 exactly if the count is. **Its precondition is looser:** any backlog passes, where it had to be 100. The exact time could be asserted |
+| `LifecycleApiIT` may leave out `retrieveDispute` and `retrievePayout` | As strict for every earlier operation. `DisputeIT` and `PayoutIT` check a 200 of those two against the schema, and the redaction routes gained cases |
+| `LostRefundsTest`, `ResponseMatchingTest` | As strict. Only their fixtures changed: a segmented storage, and a dialect without the new dispute report |
+| `BackupIT` and `RollingUpgradeIT` pass `--full` to `ledger check` | As strict: that is the check that they ran before. Neither covers the incremental default across a restore or an upgrade. `BackupIT` takes `sale` from the merchant's capture method, as the manual says |
+| The upgrade test's launcher removes `compares_totals` | Justified: the old release refuses the key. Upgraded nodes then run without it too |
+| The console tests use single-message sales | The same assertions, but no longer on the default |
+| `ModelProfiles` draws a host's `sale_kind` | The invariants are unchanged. Each kind gets half of the hosts, so single messages have half of their earlier schedules |
+| `FloodTest` | Stricter: another seed and two new cases |
+| `MerchantAccountsTest`, `MerchantListingsTest`, `ShardArchiveTest`, `ScrubberTest`, `UnreadableSectorTest`, `KeyIndexTest`, `PeerTransportTest`, `ConfigurationFileTest` | New signatures, and `relay` in one error message |
