@@ -86,7 +86,7 @@ These runs belong to [the credits](credits.md), [the witness layouts](witness-la
 
 [The warm standby](warm-standby.md#the-takeover) has six runs of `bench takeover` with multiplexed clients.
 
-## The final build, 86bfb193
+## Commit 86bfb193
 
 One run each, in this order, on one fresh machine whose memory was touched in advance. No response was invalid. All but two used `--check responses`, so their acquirer's time is from `Server-Timing`.
 `verify` passed its five exercised checks in the other two.
@@ -109,6 +109,24 @@ One run each, in this order, on one fresh machine whose memory was touched in ad
 - **`kill-active`** exited with 1, because 1,435 payments were unresolved at the drain timeout.
 - Time ran out before the planned comparison of one-step, two-step and saved-card payments at 8,000/s. This build has no run of `bench throughput`.
 
+## With erasure, fees and separate captures, d58300f1
+
+One run each, in this order, on one fresh machine whose memory was touched in advance. No response was invalid. `verify` passed its exercised checks in the three runs that read the ledger.
+
+| Incident | Check; `--drain-timeout` | Failed checkouts, s | By cause | p50 / p99 / p99 from the fifth second | Longest wait | Epoch, leader, in-sync moves | Stolen | Before: p50 / p99, cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `slow-site` | Responses; 10 | 0.309 | 802 voided, 2,644 late, 251 generator | 126 / 2,154 / 711 | 7,464 | 1, 13, 30 | 10.38% | 192 / 934, 12.1 |
+| `kill-active` | Responses; 20 | 1.000 | 743 voided, 1,312 pending, 9,349 late, 590 generator | 112 / 2,338 / 363 | 50,255 | 1, 13, 13 | 0.74% | 147 / 206, 10.2 |
+| `slow-acquirers` | Ledger; 15 | 0 | | 140 / 847 / 170 | 1,326 | 0, 0, 0 | 0.06% | 140 / 150, 9.8 |
+| `kill-active --relays 2 --duration 15` | Ledger; 30 | 0.068 | 815 voided | 145 / 547 / 159 | 2,765 | 1, 13, 13 | 0.08% | 174 / 186, 10.9 |
+| `stale-standby` | Ledger; default | **2.431** | 424 voided, 1,297 pending, 26,837 late, 133 unanswered, 472 generator | 116 / 2,517 / 1,706 | 50,251 | 1, 13, 40 | 0.06% | 113 / 150 with the absence, 10.2 |
+| `heavy-merchant` | Responses; 15 | 0 | | 355 / 999 / 1,020 | 2,094 | 0, 0, 12 | 0.04% | 138 / 147, 9.7 |
+
+- **`stale-standby` regressed from 0.934 s.** The payments of its first two seconds waited up to 5 s, and 17,694 of them failed; in `kill-active` 472 did. The worst second left 1.8% idle, and the generator lagged by 934 ms at p99.
+- **Without a fault the nodes use about a tenth more CPU** than at 86bfb193, at the same latency. The cost was not divided among the features.
+- **`kill-active`** has three times the earlier p99, with 6.6% stolen in its worst second. It exited with 1, because 1,234 operations were unresolved at the drain timeout.
+- **`heavy-merchant`** served that merchant 72%, and 15% in time. Its generator lagged by 2.6 s at p99.
+
 ## Throughput
 
 `bin/lantern bench throughput --rate 24000 --client pooled --ingress edges --json`. The generator could not keep its schedule in
@@ -129,3 +147,5 @@ Later runs, with `--check responses`:
 | 51e628d0 | 120,000/s multiplexed | p99 of 1.3 s, and 2,457 refusals in 23 s | 7% |
 | 5a48d21c | 24,000/s from pools | Collapsed: p99 of 38 s, and 397,132 errors | 12% |
 | 5a48d21c | 120,000/s multiplexed | Collapsed: p50 of 15 s, and 2.8 million errors | 8.5% |
+
+[The collapses at 24,000/s](cold-start-backlog.md) came from the generator's warm-up.

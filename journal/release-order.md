@@ -32,5 +32,11 @@ One pair of [the takeover on 20 cores](warm-standby.md#the-takeover), with 0.4% 
 | c914ce54, before | 2.14 | 17,118 | 4.9 |
 | cd044b71 | **2.67** | 23,321 | **9.0** |
 
-**That shows no gain, and may be a regression.** Earlier runs of this test ranged from 1.2 to 2.7 s, with gaps of 3.9 to 5.4 s. The first responses there take about 3 s, so the
-held calls are late in any order, and arrival order delays the new ones. It needs alternating runs, and should be removed if they repeat this result.
+That suggested a regression, so three alternating pairs followed on another machine, with `--drain-timeout 2`. The last run had 1.7% stolen, and the others at most 0.05%.
+
+| Build | Failed checkouts, s | Late payments | Gap, s |
+| --- | --- | --- | --- |
+| c914ce54, before | 1.756, 1.988, 1.010 | 12,795, 15,342, 3,450 | 4.5, 4.3, 3.4 |
+| cd044b71 | 0.984, 1.172, 1.166 | 3,434, 5,500, 5,192 | 4.1, 4.7, 4.0 |
+
+The regression did not repeat, and the order stays. Each build won two of the four pairs, so a gain is not proven either. About 0.7 s of each of these six runs is requests that got no answer.
