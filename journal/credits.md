@@ -143,6 +143,8 @@ One run on a busy machine stopped all four gateways for 26 ms in 28, with one lo
 No small merchant's payment was unserved. Their p50 and p99 were 250 and 540 ms after the flood, 380 and 665 ms from its fifth second, and 770 and 4,100 ms in its first two.
 They were normal within 3 s of its end. With all six stores stopped for 30 ms in 32, none was unserved either, with a p99 of 2.2 s at first and 0.8 to 0.9 s later.
 
+[Alternating runs of a takeover with retries](release-order.md#on-real-processes) show no regression from the weighted idle time.
+
 ## Still open
 
 - The first seconds of a flood, and the p99 on one saturated machine.

@@ -69,5 +69,24 @@ The check, the export, old keys and the start show no trend with the size. The 1
 the eviction of the page cache, and fell from 650 ms to 200 ms during the run. So the target of 5% is not shown. A check of two old days of the largest ledger read 6.4 million records in 23 s.
 Generating that ledger took 394 s with four shards.
 
-**400 million were not measured.** Extrapolated linearly to 12 billion, a copy of the ledger has 1.3 TB without card ciphertext, 0.2 TB of it key index, and its whole key filters need 21 GB.
-At the 70 MB/s of the last rebuild, a whole copy would take 5 hours.
+### On an idle machine
+
+`bin/lantern bench ledger --ledger-size N --stores-per-site 4 --check responses --drain-timeout 10` sends 12,000 payments/s to site a, without edges. One run each at c6cf8a9a, on 32 cores, in the order 40 million, 400 million, 1.
+With the default three stores a site, the rebuilt store might not have fitted the disk's 80 GB.
+
+| Payments | 1 | 40 million | 400 million |
+| --- | --- | --- | --- |
+| One store's files, with half of the shards | 0 | 2.2 GiB | 20.4 GiB |
+| Added p50 and p99 (target: p99 within 5%) | 106, 114 ms | 107, 116 ms | 109, **135 ms** |
+| Stolen during the load | 0.1% | 0.9% | 1.8% |
+| Replay of an old key, p50 and p99 | 34, 41 ms | 34, 41 ms | 35, 45 ms |
+| `ledger check` of the new records | 6.6 s for 0.7 million | 40 s for 10.7 million | 46 s for 10.7 million |
+| Export of 10 minutes, 69,000 rows | 1.7 s, no row | 2.8 s | 3.7 s |
+| A store's start, until it is in sync | 4.2 s | 4.0 s | 4.9 s |
+| An empty store, until it has every segment | 8.6 s | 13 s | 101 s |
+
+**At 400 million p99 is 18% higher, so the target of 5% is missed in this run.** It also had the most stolen time, and the two causes were not separated. Generating that ledger took 333 s.
+The rebuild ended within 0.1 s of the store's being reported in sync at each size, so this benchmark does not show how early a store joins. The hypervisor may have cached the files.
+
+Extrapolated linearly to 12 billion, a copy of the ledger has 1.3 TB without card ciphertext, 0.2 TB of it key index, and its whole key filters need 21 GB.
+At the 217 MB/s of the largest rebuild, a whole copy would take 100 minutes.

@@ -58,7 +58,24 @@ on an idle machine with 32 cores. One run each. Times are from the end of the cu
 
 The time to lead did not grow, but the failed checkouts did: held payments drain more slowly beside the import, with every process on one machine. No response was invalid.
 **The target of 1.1 s is not shown.** These figures use `Server-Timing` and a short drain, which left 1,535 and 1,819 operations unresolved, so they cannot be compared with the earlier 0.934 s.
-The next step is a run with the default checks, and then starting the import only after the held payments have drained. No absence of an hour was run.
+No absence of an hour was run.
+
+## Failed checkouts
+
+With the default options, [d58300f1](incident-figures.md) lost **2.431 s,** so the regression from 0.934 s is real. Three variants of c6cf8a9a then ran once each on one machine,
+with `--duration 8 --drain-timeout 6 --check responses` and an absence of 120 s. Times are from the end of the cut.
+
+| Variant | Failed checkouts, s | Late | Added p50 in seconds 0, 1 and 2 | Index files imported | Segments fetched | Stolen: mean, worst second |
+| --- | --- | --- | --- | --- | --- | --- |
+| Unchanged | 2.625 | 24,806 | 3.7, 2.9, 1.6 s | 5.8 s | 9.3 s | 0.4, 22% |
+| Background import and fetch start 8 s later | 2.397 | 22,295 | 3.7, 2.7, 1.6 s | 10.8 s | 11.1 s | 0.2, 6% |
+| Handshakes at normal priority, and no arrival order | 3.016 | 27,680 | 3.6, 2.9, 2.1 s | 6.0 s | 8.7 s | 2.7, 26% |
+
+**Neither the import nor the edges' changes explain it.** The differences follow the stolen time, and the payments of second 0 wait about 3.7 s in every variant. So the delay arises before
+the background transfers matter. Each run left under 4% idle in its worst second, and the generator lagged by 1.3 to 1.9 s at p99. Each also has about 5,300 unanswered checkouts, probably from the short drain.
+
+Not yet tested: the key query that each new payment needs until the import ends, the time until the shards have leaders, and the machine's saturation, which the CPU time of the later features adds to.
+The run of 0.934 s was also a single one. Repeat it at 92086b20 first, and then compare both at half the rate.
 
 ## What remains linear
 
