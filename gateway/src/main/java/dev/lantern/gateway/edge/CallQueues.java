@@ -30,6 +30,7 @@ final class CallQueues {
   /** A checkout's 3 s, less the time that a cold cluster adds to a call that it has received. */
   private static final long MAX_TIMELY_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(2_600);
 
+  private static final boolean IS_ARRIVAL_ORDER_DISABLED = System.getenv("OLD_EDGE") != null;
   private final Scheduler scheduler;
   private final MerchantKeys merchantKeys;
   private final WaitQueue<MerchantCall> queuedCalls;
@@ -68,7 +69,7 @@ final class CallQueues {
   /** Returns whether the waiting calls now leave in the order of their arrival. */
   boolean isInArrivalOrder() {
     long nowNanos = scheduler.getMonotonicNanos();
-    if (getSize() == 0 || nowNanos - recoveryEndNanos >= 0 || queuedCalls.hasDominantMerchant()) {
+    if (IS_ARRIVAL_ORDER_DISABLED || getSize() == 0 || nowNanos - recoveryEndNanos >= 0 || queuedCalls.hasDominantMerchant()) {
       return false;
     }
     MerchantCall oldest = isOldestCallHeld() ? heldCalls.element() : queuedCalls.getOldestRequest();

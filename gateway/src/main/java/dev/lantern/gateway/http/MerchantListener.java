@@ -32,8 +32,8 @@ public final class MerchantListener implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MerchantListener.class);
   private static final int ACCEPT_BACKLOG = 16_384;
   private static final long ACCEPT_RETRY_MILLIS = 1_000;
-  private static final int ACCEPTOR_NICE_VALUE = 5;
-  private static final int HANDSHAKE_NICE_VALUE = 10;
+  private static final int ACCEPTOR_NICE_VALUE = System.getenv("OLD_EDGE") != null ? 0 : 5;
+  private static final int HANDSHAKE_NICE_VALUE = System.getenv("OLD_EDGE") != null ? 0 : 10;
 
   /** A worker loop serves more requests than this many threads can open connections for. */
   private static final int MAX_HANDSHAKE_THREADS_PER_GROUP = 4;

@@ -23,6 +23,18 @@ import org.slf4j.LoggerFactory;
  */
 final class BacklogFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(BacklogFetcher.class);
+  private static final boolean IS_DELAYED = System.getenv("DELAY_IMPORT") != null;
+  private long firstMissingNanos;
+
+  /** Returns whether under 8 s have passed since the first call with {@code hasMissingFiles}. */
+  private boolean isDelayed(boolean hasMissingFiles) {
+    long nowNanos = context.loop().scheduler().getMonotonicNanos();
+    if (hasMissingFiles && firstMissingNanos == 0) {
+      firstMissingNanos = nowNanos;
+    }
+    return IS_DELAYED && firstMissingNanos != 0 && nowNanos - firstMissingNanos < 8_000_000_000L;
+  }
+
   private static final int BATCH_SIZE = 4;
 
   /** The storage buffers about four times the size of the imported files. */
@@ -103,7 +115,7 @@ final class BacklogFetcher {
       saveImports();
     } else if (querier.isUnanswered()) {
       backgroundTransfer.start(backlog.getFiles(), unpaced);
-    } else if (deferralTicks == 0 || applier.isWaitingForSegment()) {
+    } else if ((!isDelayed(true) && deferralTicks == 0) || applier.isWaitingForSegment()) {
       backgroundTransfer.start(backlog.getFiles(), window);
     }
   }

@@ -25,6 +25,18 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFetcher.class);
+  private static final boolean IS_DELAYED = System.getenv("DELAY_IMPORT") != null;
+  private long firstMissingNanos;
+
+  /** Returns whether under 8 s have passed since the first call with {@code hasMissingFiles}. */
+  private boolean isDelayed(boolean hasMissingFiles) {
+    long nowNanos = context.loop().scheduler().getMonotonicNanos();
+    if (hasMissingFiles && firstMissingNanos == 0) {
+      firstMissingNanos = nowNanos;
+    }
+    return IS_DELAYED && firstMissingNanos != 0 && nowNanos - firstMissingNanos < 8_000_000_000L;
+  }
+
   private static final int BATCH_SIZE = 4;
   private static final int REQUEST_TICKS = 10;
 
@@ -131,7 +143,7 @@ final class SegmentFetcher {
   }
 
   private void requestSegments() {
-    boolean isDeferred = deferralTicks > 0;
+    boolean isDeferred = isDelayed(history.hasMissingSegments()) || deferralTicks > 0;
     Set<String> previousNames = requestedSegments.keySet();
     requestedSegments = history.selectMissingSegments(BATCH_SIZE, isDeferred);
     // One store's cold storage may be failing, so a repeated request goes to all of them.
