@@ -100,6 +100,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Independent audit](independent-audit.md)
 - [Long fault runs](fault-campaigns.md)
 - [Review as a new user](new-user-review.md)
+- [Review of erasure and retention](review-erasure.md)
 - [Review of loosened tests, and a second reading of the changes](review-changed-tests.md)
 - [Review of payouts, disputes and captures at hosts](review-payouts-and-disputes.md)
 - [Review of rebuilds, takeovers and the upgrade](review-recovery.md)
@@ -109,6 +110,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Review of the edge's sessions, the batching and the webhook lookups](review-edge-and-batching.md)
 - [Review of the merchant path](review-merchant-path.md)
 - [Review of the redesign of history](review-cold-history.md)
+- [Review of the relay](review-relay.md)
 - [Review of the two-path commit rule and of moves for slowness](review-commit-rule.md)
 - [Review of the witness layouts, the early upload, dialects and credits](review-witnesses-and-settlement.md)
 - [Review of two-step PaymentIntents, customers and browser keys](review-two-step-and-customers.md)

@@ -102,7 +102,7 @@ run at [about 10,000 lines a second](closing-at-a-distance.md), and the largest 
 `lantern verify --before-settlement` took 10 minutes and 20 GB of disk. Eight checks passed, over 37.9 million approvals that merchants had received and seven changes of the epoch.
 **It failed the 30 s limit on refusals,** with an outage of up to 47 s after the first takeover. The checks of settlement were not exercised, except that no key was charged twice.
 
-The machines were held for 66 minutes, and used 262 core-hours.
+The whole cluster was held for 48 minutes, and a shrinking part of it for 19 more: 262 core-hours.
 
 ## Mistakes
 
