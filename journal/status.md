@@ -84,6 +84,8 @@ predates erasure, payouts, relays and the last changes to credits, and lost abou
 - Starved of CPU time, the sandbox's link proxy ran out of open files in `RelayIT`, and its cluster did not recover for three minutes. `BackupIT`'s restore has little margin to the 30 s limit.
 - Weaker than before: `ColdSchedule` destroys no copy when it has a second takeover; `PaymentChecker` does not notice a ciphertext that is erased early; `EdgeDispatcherTest` does not
   cover a young backlog; most scripted recovery tests and the console's use single-message sales. `FloodTest`'s limits for all merchants are fitted to today's results.
+- No review names these changes: the new cases of `SettlementSchedule` and `StaleSchedule`, the bitmaps in `IsoCodecTest`, and the audit's decision wait, which follows the product's from 60 to 50 s.
+- Not used on a running cluster: authorization expiry by network, and a restore's loss of disputes. No Stripe SDK has called the redaction routes.
 - The seeded schedules have no payouts, disputes, redaction or retention, and `bin/test` runs no `erasure` schedule.
 - Not run on this code: the audit, the older reproductions, a restore after a skip or an erasure, and `generate_ledger` on separate machines. `bin/test-upgrade` from 0.3.0 passed at c6cf8a9a.
 - `cli/src/test/releases` needs the stored data of 0.4.0 at the release. `docs/images/console.png` predates the new panels. `ModelAcquirer` has over 500 lines.
