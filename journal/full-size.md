@@ -11,6 +11,11 @@ mostly because the generator and the edges share its cores. Only more machines c
 
 The smallest cluster has the target's 192 cores, and about 115 for generators, simulators and the checker. A generator pays for the other half of each handshake.
 
+The first run left two more, which need the same cluster with half as many generators again, because those were saturated too:
+
+4. What does the retry storm cost with the changed edges and a warm standby, and how much of that is the RSA certificate?
+5. On the final code and with a loaded ledger, what does each incident cost, and do the close and `lantern verify` pass?
+
 ## Method
 
 Model-run with the scripts in `benchmarks/hosts` on af1134b6, before this release's erasure, payouts and cold storage: 89 AMD EPYC virtual machines with 308 cores.
