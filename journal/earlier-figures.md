@@ -138,7 +138,7 @@ the first seconds weigh more, and p99 was 200 to 274 ms.
 
 ## Overload
 
-[Gateway](../docs/gateway.md#overload) describes the mechanisms. The sandbox ran on an 8-core virtual machine (AMD EPYC),
+[Gateway](../docs/request-path.md#overload) describes the mechanisms. The sandbox ran on an 8-core virtual machine (AMD EPYC),
 with one gateway and one store a site, 4 shards and 40,000 merchants. One merchant sends the excess, and every
 refusal is retried. A CPU quota makes one worker thread the bottleneck:
 
@@ -244,7 +244,7 @@ A standby store, killed and restarted three times at 1,000 payments/s on the 8-c
 | Ledger | Until fully replicated | Live objects | Anonymous resident memory | Journal | Tables |
 | --- | --- | --- | --- | --- | --- |
 | About 100,000 payments | 15 to 17 s | 51 MB | 757 MB | 29 MB | 24 MB |
-| 10 million | 14 to 18 s | 63 MB | 839 MB | 577 MB, [its bound](../docs/storage-formats.md) | 1,319 MB |
+| 10 million | 14 to 18 s | 63 MB | 839 MB | 577 MB, [its bound](../docs/storage.md#formats) | 1,319 MB |
 
 A gateway's live objects grow from 37 to 39 MB while it closes that day.
 
@@ -323,7 +323,7 @@ Then the active site was destroyed, and the transfers continued through the take
 
 | Test | Machines in each site | Result |
 | --- | --- | --- |
-| Site a killed at 62,000/s, where acquirer `f` reaches its [in-flight cap](../docs/acquirers.md#routing) | 4 gateways, 4 stores; 8 cores each | Takeover gap **1.7 s**, without a retry storm. Of 57,620 payments that were pending or in doubt, 4,037 failed, and the last ended after 324 s. `lantern verify` passed 8 checks on 5.5 million approvals. Settlement was not closed, so its promises were not tested. |
+| Site a killed at 62,000/s, where acquirer `f` reaches its [in-flight cap](../docs/request-path.md#routing-to-acquirers) | 4 gateways, 4 stores; 8 cores each | Takeover gap **1.7 s**, without a retry storm. Of 57,620 payments that were pending or in doubt, 4,037 failed, and the last ended after 324 s. `lantern verify` passed 8 checks on 5.5 million approvals. Settlement was not closed, so its promises were not tested. |
 | The same with 36,000 retries/s, and settlement | One 32-core machine for everything | Gap 7.4 s. Of 61,095 payments in doubt, the last ended after 345 s, 1.01 x the floor; 5,465 failed. After `settlement close`, `lantern verify` passed all 10 checks that the run exercised, on 4.0 million approvals. |
 | 32 stores a site, 64 shards, 400,000 merchants; site a killed at 12,000/s (commit 0b7932a) | Site b: 2 gateways of 8 cores, 32 stores of 3 | Takeover gap **1.8 s** (target 3 s), without a retry storm and with 6-core log replicas. With 2-core ones, which were saturated, it had not recovered after 40 s. Importing the merchants took 56 s. |
 | A store added, then another retired, in each site at 24,000/s (commit fefc515) | 2 gateways, 3 or 4 stores; 8 cores each | 17 to 35 s a command, with under 4 million payments stored. No refused, pending or failed payment, p99 256 ms, maximum 806 ms. `lantern verify` passed. |
@@ -479,3 +479,42 @@ A power loss drops every write that was not fsynced.
 | 72 shards; a stale standby starts as the active site is destroyed | Refusals for **70 s** with a 1.6 GB tail and no approval lost (cd3b3f0); **48 s** with 1.1 GB (b7fb569). Both [miss](tail-reads.md) the 30 s allowed for a takeover |
 | 3, 6 and 12 stores a site, with 2, 4 and 8 gateways, all of 4 cores (a5a9c5c) | 50,000, 110,000 and 180,000/s for 30 s without a refusal, at a p99 of 442 to 620 ms |
 | 300 million payments stored, at 96,000/s (a5a9c5c) | p99 is 5% higher than on a small ledger. A payment takes 131 bytes a replica, or about 170 with UUID keys |
+
+## Figures from other pages of the manual
+
+The takeover gap for each fault, from single runs of `TakeoverIT` in a release before 0.4.0. The sandbox ran on one 8-core machine, with a light load and 30 ms one way between the sites.
+
+| The active site | Gap |
+| --- | --- |
+| Is destroyed (`kill`) | 1.7 s |
+| Is frozen (`pause`) | 1.6 s |
+| Loses its database (`cut-database`) | 2.0 s |
+| Loses the witnesses (`cut-witness`) | 1.9 s |
+| Loses the witnesses' responses (`--inbound`) | 1.9 s |
+| Loses the acquirers (`cut-acquirers`) | 2.1 s |
+| Loses its merchants (`cut-ingress`) | 2.1 s |
+| Has every disk hung or full | 2.4 s hung, 1.8 s full |
+| Reports, but a shard commits nothing | Under 12 s, in simulation |
+| Stalls repeatedly, while the standby does not (`throttle`) | The move comes within 3 to 12 s, in simulation |
+
+`PaymentShardBenchmark`, as ranges over three runs on 8 AMD EPYC virtual CPUs, with 40,000 merchants and including the warm-up:
+
+| | 5 million payments at 10,000/s a shard | 2 million at 1,000/s a shard |
+| --- | --- | --- |
+| Follower's loop, CPU for each payment | 3.2 to 3.4 µs | 4.2 to 4.7 µs |
+| Leader's loop | 4.7 to 5.2 µs | 6.1 to 6.9 µs |
+| Storage, collector and compiler threads, for each replica | 4.5 to 4.7 µs | 6.8 to 7.0 µs |
+| A shard's share of a page of 100, largest merchant, mean | 0.6 ms | 0.5 to 0.6 ms |
+| The same, smallest merchant | 0.1 ms | 0.1 ms |
+
+An early comparison of [relays](acquirer-relay.md):
+
+| At 12,000 payments/s | Without relays | With two |
+| --- | --- | --- |
+| Failed checkouts when the active site is destroyed | 0.90 s of traffic | 0.07 s |
+| Payments that then need an inquiry | 9,900, the last decided after 112 s | None |
+| Failed checkouts when one relay is killed | | 0.56 s |
+| Added latency without a fault, p50 | 141 ms | 176 ms |
+| CPU of the relays | | 0.9 cores |
+
+Converting a database of format version 1 took about 37 s for 31 million keys. An acquirer that fails 5 to 50% of its calls cost about 0.1 to 0.2% of all payments at 600 a second, and 0.02% at 12,000.
