@@ -1,6 +1,6 @@
 # Customers and saved cards
 
-[The manual](../docs/customers.md#how-it-works) has the rules C1 to C3. All tests were model-run. The options below were compared by reasoning; only the chosen ones were built.
+[The manual](../docs/architecture.md#customer-rules) has the rules C1 to C3. All tests were model-run. The options below were compared by reasoning; only the chosen ones were built.
 
 ## The problem
 

@@ -63,7 +63,7 @@ bytes a payment in 2.3 to 3.2 µs, with 10 or 16 runs, size ratios of 1, 20 or 1
 At 120,000/s the lookup of new keys was 10% of an active store's CPU time, and the index's compaction grew with
 the ledger and had not responded to tuning. RocksDB spends its time on generality: JNI, a memtable, variable-length
 keys, sequence numbers, and a table reader for each run. The index needs none of that, since its entries have 16 bytes
-and are never changed or deleted. It is now [sorted files](../docs/storage-engine.md#key-index) with Bloom filters.
+and are never changed or deleted. It is now [sorted files](../docs/storage.md#key-index) with Bloom filters.
 
 Each pair ran once on an 8-core virtual machine. The second ran side by side.
 

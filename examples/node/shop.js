@@ -1,4 +1,4 @@
-// A shop whose server never sees a card number. See docs/card-field.md for how to run it.
+// A shop whose server never sees a card number. See docs/cards.md for how to run it.
 import { randomUUID } from 'node:crypto';
 import { readFile } from 'node:fs/promises';
 import { createServer } from 'node:http';

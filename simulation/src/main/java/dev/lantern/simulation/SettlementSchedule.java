@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the minute around each cutoff is simulated. The hours in between are skipped, which the
  * product sees as a suspension of every machine. Idle ticks and heartbeats are most of the events,
- * so their periods are doubled except while nodes fail and recover; see docs/testing.md.
+ * so their periods are doubled except while nodes fail and recover; see docs/contributing.md.
  */
 public final class SettlementSchedule {
   private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);

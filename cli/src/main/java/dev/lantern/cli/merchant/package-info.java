@@ -1,5 +1,5 @@
 /**
  * {@link dev.lantern.cli.merchant.MerchantCommand}, which manages merchants and their API keys, and
- * its CSV import. See docs/merchants.md.
+ * its CSV import. See docs/operations.md.
  */
 package dev.lantern.cli.merchant;

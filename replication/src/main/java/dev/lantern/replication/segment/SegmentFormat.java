@@ -16,8 +16,8 @@ import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes and decodes the file of a segment, as docs/storage-formats.md describes it. Records are
- * passed as an array by sequence number from the first one, with null for an absent record.
+ * Encodes and decodes the file of a segment, as docs/storage.md describes it. Records are passed as
+ * an array by sequence number from the first one, with null for an absent record.
  */
 public final class SegmentFormat {
   /** The sequence numbers of one block, which is the unit of compression and of a read. */

@@ -12,7 +12,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Fills one shard replica, and prints the cost of a payment as it grows. Arguments: an empty
- * directory, the payment count, and the payments between checkpoints. See docs/storage-engine.md.
+ * directory, the payment count, and the payments between checkpoints. See docs/benchmarks.md.
  */
 final class StorageBenchmark {
   private static final int RECORD_BYTES = 170;

@@ -1,5 +1,5 @@
 // Defines Lantern(publishableKey), with which a shop's page mounts a card field and pays with it.
-// The card stays in a frame of this script's origin. See docs/card-field.md.
+// The card stays in a frame of this script's origin. See docs/cards.md.
 (() => {
   const scriptUrl = new URL(/** @type {HTMLScriptElement} */ (document.currentScript).src);
 
