@@ -1,5 +1,6 @@
 // Reads a sample of merchants' balances and lists after settlement, and compares them with the responses.
 import { fetchList } from "./lists.js";
+import { sumDeductions } from "./money-checks.js";
 import { countApprovedKeys, getExchanges, isCharged } from "./payment-checks.js";
 
 /**
@@ -41,8 +42,9 @@ export function readAccounts(client) {
  * Returns a description of each account that differs from the merchant's own record.
  * @param {Account[]} accounts
  * @param {import("./record.js").Payment[]} payments
+ * @param {import("./money-checks.js").Finances[]} finances empty in a run without fees and payouts
  */
-export function findAccountDifferences(accounts, payments) {
+export function findAccountDifferences(accounts, payments, finances = []) {
   const expectedAccounts = new Map(
     accounts.map(({ merchant }) => [merchant, { balance: 0, ids: /** @type {string[]} */ ([]) }]),
   );
@@ -53,6 +55,10 @@ export function findAccountDifferences(accounts, payments) {
     expected.ids.push(...(payment.isInGap ? payment.rows : [response]).map(({ id }) => `${id}`));
     const chargeCount = Number(isCharged(payment)) - countApprovedKeys(payment, "refund");
     expected.balance += chargeCount * response.amount;
+  }
+  for (const merchantFinances of finances) {
+    const expected = expectedAccounts.get(merchantFinances.merchant);
+    if (expected) expected.balance -= sumDeductions(merchantFinances);
   }
   return accounts.flatMap(({ merchant, available, pending, listedIds }) => {
     const { balance, ids } = expectedAccounts.get(merchant) ?? { balance: 0, ids: [] };

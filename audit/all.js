@@ -1,4 +1,4 @@
-// Runs every scenario and contract.js at the same time, each on its own cores and ports.
+// Runs the chosen scenarios at the same time, each on its own cores and ports.
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdirSync, openSync, readFileSync } from "node:fs";
@@ -17,13 +17,13 @@ const { values: options } = parseArgs({
     dir: { type: "string" },
     "old-launcher": { type: "string" },
     "base-port": { type: "string", default: "9000" },
-    scenarios: { type: "string", default: "faults,cutoffs,upgrade,restore,contract" },
+    scenarios: { type: "string", default: "faults,cutoffs,restore,contract" },
   },
 });
 const { dir: directory, "old-launcher": oldLauncher } = options;
-if (!directory || !oldLauncher) {
+if (!directory || (options.scenarios.includes("upgrade") && !oldLauncher)) {
   throw new Error(
-    "Usage: all.js --dir NEW_DIRECTORY --old-launcher FILE [--base-port N] [--scenarios A,B]",
+    "Usage: all.js --dir NEW_DIRECTORY [--base-port N] [--scenarios A,B], and for upgrade --old-launcher FILE",
   );
 }
 
@@ -44,6 +44,17 @@ const SCENARIOS = {
   restore: {
     coreCount: 5,
     runOptions: "--rate 250 --episodes held-requests-of-dead-site,restore,wipe-nodes",
+  },
+  "power-third": {
+    coreCount: 8,
+    runOptions: "--rate 250 --checkout-rate 25 --episodes power,cut-witness,payouts,erasure",
+    upOptions: "--erasure-seconds 120",
+  },
+  "power-spread": {
+    coreCount: 8,
+    runOptions:
+      "--rate 250 --checkout-rate 25 --episodes spread,power,cut-witness,isolated-site,cut-sites,erasure",
+    upOptions: "--erasure-seconds 120 --witness-layout spread",
   },
   contract: { coreCount: 3 },
 };

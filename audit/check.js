@@ -1,10 +1,13 @@
 // Checks the record in a run's directory, prints the verdicts, and exits with 1 on any violation.
-import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { findAccountDifferences } from "./accounts.js";
+import { CHECKOUT_CHECKS, findSuccess, spansTakeover } from "./checkout-checks.js";
+import { CHECKOUT_MUTATION_COUNT, findUndetectedCheckoutMutations } from "./checkout-mutations.js";
 import { parseJsonLines } from "./cluster.js";
 import { findListDifferences } from "./lists.js";
 import { describeLoad } from "./machine-load.js";
+import { MONEY_CHECKS } from "./money-checks.js";
 import { MUTATION_COUNT, findUndetectedMutations } from "./mutations.js";
 import {
   PAYMENT_CHECKS,
@@ -14,7 +17,7 @@ import {
   getOutcome,
   isCheckApplicable,
 } from "./payment-checks.js";
-import { getUpgradeTime, readRecord } from "./record.js";
+import { getUpgradeTime, readOptionalLines, readRecord } from "./record.js";
 import { TIMELINE_CHECKS, getServiceIntervals } from "./timeline-checks.js";
 
 const MAX_EXAMPLES = 3;
@@ -66,13 +69,10 @@ function printSendRate(title, exchanges) {
   console.log(`${title} a second: median ${rates[rates.length >> 1]}, 20th highest ${rates[19]}`);
 }
 
-/**
- * Shows by how much the client's own limits weakened each storm.
- * @param {string} file
- */
-function printStorms(file) {
+/** Shows by how much the client's own limits weakened each storm. */
+function printStorms() {
   /** @type {import("./merchants.js").Storm[]} */
-  const storms = existsSync(file) ? parseJsonLines(readFileSync(file, "utf8")) : [];
+  const storms = readOptionalLines(directory, "storms.jsonl");
   if (storms.length === 0) console.log("Storms: none");
   for (const epoch of new Set(storms.map((storm) => storm.epoch))) {
     const parts = storms.filter((storm) => storm.epoch === epoch);
@@ -89,8 +89,74 @@ function printStorms(file) {
   }
 }
 
+/**
+ * Prints the verdict of one check, and writes the offending subjects to a file.
+ * @template {object} T
+ * @param {string} name
+ * @param {T[]} subjects
+ * @param {(subject: T) => string | false | undefined} findViolation
+ * @param {(subject: T) => string} describeSubject
+ */
+function runCheck(name, subjects, findViolation, describeSubject) {
+  const violations = subjects.flatMap((subject) => {
+    const violation = findViolation(subject);
+    return violation ? [{ violation, ...subject }] : [];
+  });
+  const examples = violations.slice(0, MAX_EXAMPLES);
+  printVerdict(
+    name,
+    violations.length,
+    examples.map((example) => `${describeSubject(example)}: ${example.violation}`),
+  );
+  if (violations.length > 0) {
+    const lines = violations.slice(0, 10_000).map((violation) => `${JSON.stringify(violation)}\n`);
+    writeFileSync(join(directory, `violations-${name}.jsonl`), lines.join(""));
+  }
+}
+
+/** Shows how often the run exercised the cases that matter most. */
+function printCheckoutCases() {
+  printCounts(
+    "checkout requests",
+    checkouts.flatMap(({ calls }) =>
+      calls.map((c) => `${c.action.replace(/-\d$/, "")} ${c.status}`),
+    ),
+  );
+  /** @param {(checkout: import("./record.js").RecordedCheckout) => unknown} isCase */
+  const countCases = (isCase) => checkouts.filter(isCase).length;
+  const cases = {
+    checkouts: checkouts.length,
+    confirmedAcrossTakeover: countCases((c) => spansTakeover(c, /^confirm-/)),
+    detachedAcrossTakeover: countCases((c) => spansTakeover(c, /^(detach|delete|redact|pay-det)/)),
+    foundInFiles: countCases((c) => c.storedCopies.length > 0),
+    redacted: countCases((c) => findSuccess(c, /^redact$/)),
+    disputes: finances.flatMap(({ disputes }) => disputes).length,
+    transfers: finances.flatMap(({ transfers }) => transfers).length,
+  };
+  console.log(`Checkout cases: ${JSON.stringify(cases)}`);
+}
+
+function checkCheckoutsAndMoney() {
+  printCheckoutCases();
+  for (const [name, { types, findViolation }] of Object.entries(CHECKOUT_CHECKS)) {
+    if (name === "redaction-reaches-files" && checkouts.every((c) => !c.storedCopies.length)) {
+      console.log(`skip ${name}: the run has found no data in any file`);
+      continue;
+    }
+    const subjects = checkouts.filter(({ type }) => types.includes(type));
+    runCheck(name, subjects, findViolation, ({ firstAmount }) => `amount ${firstAmount}`);
+  }
+  for (const [name, findViolation] of Object.entries(MONEY_CHECKS)) {
+    runCheck(name, finances, findViolation, ({ merchant }) => merchant);
+  }
+  const missed = findUndetectedCheckoutMutations(checkouts, finances);
+  const title = `${CHECKOUT_MUTATION_COUNT} planted violations of checkouts and money are detected`;
+  printVerdict(title, missed.length, missed);
+}
+
 const directory = process.argv[2];
-const { payments, timeline, inquiryTimes, accounts, lists } = await readRecord(directory);
+const { payments, checkouts, finances, timeline, inquiryTimes, accounts, lists } =
+  await readRecord(directory);
 payments.forEach((payment) => payment.exchanges.sort((a, b) => a.sentAt - b.sentAt));
 const exchanges = payments.flatMap((payment) => payment.exchanges);
 
@@ -116,7 +182,7 @@ printSendRate(
   payments.flatMap((payment) => payment.exchanges.slice(0, 1)),
 );
 printSendRate("Requests", exchanges);
-printStorms(join(directory, "storms.jsonl"));
+printStorms();
 const queueDelaysMs = exchanges.flatMap(({ queuedMs }) => queuedMs ?? []);
 console.log(
   `Handshake limit: delayed ${queueDelaysMs.length} of ${exchanges.length} requests, ` +
@@ -153,20 +219,12 @@ for (const [name, check] of Object.entries(PAYMENT_CHECKS)) {
     console.log(`skip ${name}: the run has no such case`);
     continue;
   }
-  const violations = payments.flatMap((payment) => {
-    const violation = isCheckApplicable(name, payment) && check(payment, timeline);
-    return violation ? [{ violation, ...payment }] : [];
-  });
-  const examples = violations.slice(0, MAX_EXAMPLES);
-  printVerdict(
+  runCheck(
     name,
-    violations.length,
-    examples.map((e) => `amount ${e.exchanges[0]?.amount}: ${e.violation}`),
+    payments,
+    (payment) => isCheckApplicable(name, payment) && check(payment, timeline),
+    (payment) => `amount ${payment.exchanges[0]?.amount}`,
   );
-  if (violations.length > 0) {
-    const lines = violations.slice(0, 10_000).map((violation) => `${JSON.stringify(violation)}\n`);
-    writeFileSync(join(directory, `violations-${name}.jsonl`), lines.join(""));
-  }
 }
 for (const [name, check] of Object.entries(TIMELINE_CHECKS)) {
   const { violations, measurements } = check({ exchanges, timeline, inquiryTimes });
@@ -175,7 +233,7 @@ for (const [name, check] of Object.entries(TIMELINE_CHECKS)) {
     ...measurements,
   ]);
 }
-const differences = findAccountDifferences(accounts, payments);
+const differences = findAccountDifferences(accounts, payments, finances);
 printVerdict("accounts-match-responses", differences.length, [
   ...differences.slice(0, MAX_EXAMPLES),
   `${accounts.length} balances, ${accounts.flatMap((a) => a.listedIds ?? []).length} listed payments`,
@@ -187,3 +245,4 @@ printVerdict("lists-match-responses", listDifferences.length, [
 ]);
 const undetected = findUndetectedMutations(payments);
 printVerdict(`${MUTATION_COUNT} planted violations are detected`, undetected.length, undetected);
+if (checkouts.length > 0) checkCheckoutsAndMoney();

@@ -71,9 +71,10 @@ export class Cluster {
    * @param {string} command
    * @param {string} [commandArguments]
    * @param {string} [outputFile] receives stdout in place of the result
+   * @param {AbortSignal} [signal] ends the command with SIGKILL
    * @returns {Promise<CommandResult>}
    */
-  tryCommand(command, commandArguments = "", outputFile = undefined) {
+  tryCommand(command, commandArguments = "", outputFile = undefined, signal = undefined) {
     const words = [
       ...command.split(" "),
       this.pathOption,
@@ -85,6 +86,7 @@ export class Cluster {
       stdio: ["ignore", output, "pipe"],
       timeout: COMMAND_TIMEOUT_MS,
     });
+    signal?.addEventListener("abort", () => child.kill("SIGKILL"));
     if (output !== "pipe") closeSync(output);
     let stdout = "";
     let stderr = "";
@@ -138,6 +140,23 @@ export class Cluster {
   /** @returns {Manifest} */
   readManifest() {
     return JSON.parse(readFileSync(join(this.path, "cluster.json"), "utf8"));
+  }
+
+  /** @param {string} targets names of nodes or sites, or `all`, separated by spaces */
+  selectNodes(targets) {
+    const names = targets.split(" ");
+    return this.readManifest().nodes.filter((node) =>
+      [node.name, node.site, "all"].some((name) => names.includes(name)),
+    );
+  }
+
+  /**
+   * Avoids the start-up time of a command.
+   * @param {string} targets
+   * @param {NodeJS.Signals} signal
+   */
+  signalNodes(targets, signal) {
+    this.selectNodes(targets).forEach(({ pid }) => process.kill(pid, signal));
   }
 
   /** @returns {import("./merchant-client.js").Target} */

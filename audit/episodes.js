@@ -50,6 +50,28 @@ const defineRestartEpisode = (name, upArguments = "") => ({
   stopsPayments: true,
 });
 
+/**
+ * The episode's first fault interrupts a payout run.
+ * @param {Episode} episode
+ * @returns {Episode}
+ */
+const interruptPayout = (episode) => ({
+  ...episode,
+  name: `${episode.name}-during-payout`,
+  preparations: ["wait-for-close", "start-payout"],
+});
+
+/**
+ * @param {string} name
+ * @param {string} targets separated by spaces
+ */
+const definePowerEpisode = (name, targets) =>
+  defineEpisode(
+    `power-loss-${name}`,
+    [`cut-power ${targets}`],
+    [`restore-power ${targets}`, "restart all"],
+  );
+
 const ACQUIRER_REFUSALS = [
   "acquirer all reject --calls authorize,capture,refund,inquire,reverse --percent 3",
   "acquirer all server-error --percent 3",
@@ -122,7 +144,7 @@ export const EPISODES = {
     defineUpgradeEpisode("a-gateway-2 b-gateway-2"),
     defineToleratedEpisode(
       "close-after-upgrade",
-      ["wait-for-format 3", "close", "sleep 15000"],
+      ["wait-for-format 4", "close", "sleep 15000"],
       [],
     ),
     defineRestartEpisode("add-edges", "--edges 2"),
@@ -174,13 +196,53 @@ export const EPISODES = {
       preparations: [
         "backup",
         "start-archiver",
-        "close",
-        "sleep 25000",
+        "wait-for-close",
+        "sleep 5000",
         "kill-archiver",
         "sleep 2000",
       ],
       stopsPayments: true,
     },
+  ],
+  // These need --checkout-rate.
+  payouts: [
+    interruptPayout(defineEpisode("kill-active", ["sigkill ACTIVE"], ["restart ACTIVE"])),
+    interruptPayout(
+      defineEpisode(
+        "pause-active",
+        ["sigstop ACTIVE", "kill-payout"],
+        ["resume ACTIVE", "return-payout"],
+      ),
+    ),
+    defineEpisode("throttle-active", ["throttle ACTIVE --stall-ms 500 --period-ms 1000"]),
+  ],
+  // These need --checkout-rate, and what disks.js needs.
+  power: [
+    interruptPayout(definePowerEpisode("active", "ACTIVE")),
+    interruptPayout(definePowerEpisode("stores", "ACTIVE-store-1 ACTIVE-store-2 ACTIVE-store-3")),
+    { ...interruptPayout(definePowerEpisode("everywhere", "all")), stopsPayments: true },
+    defineEpisode(
+      "power-loss-at-both-sites-in-turn",
+      [
+        "cut-power STANDBY",
+        "sleep 4000",
+        "restore-power STANDBY",
+        "cut-power ACTIVE",
+        "restart STANDBY",
+      ],
+      ["restore-power ACTIVE", "restart all"],
+    ),
+  ],
+  // This needs --witness-layout spread. The edges stand for others outside the third location.
+  spread: [
+    {
+      ...definePowerEpisode("third", "witness-1 log-replica-1 log-replica-2"),
+      keepsEpoch: true,
+    },
+  ],
+  // This needs --checkout-rate and --erasure-seconds 120.
+  erasure: [
+    { ...defineToleratedEpisode("search-files", [], []), preparations: ["search-files 120000"] },
   ],
   combined: [
     defineEpisode(

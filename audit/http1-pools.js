@@ -46,12 +46,13 @@ export class Http1Pools {
    * Returns status 0 if no complete response arrives. After that or a 503, the merchant's next
    * request goes to the next URL, as it would when DNS withdraws an edge.
    * @param {string} merchantId
+   * @param {string} method
    * @param {string} path
    * @param {Record<string, string>} headers
-   * @param {string | undefined} body GET if undefined
+   * @param {string | undefined} body
    * @returns {Promise<Response>}
    */
-  async sendRequest(merchantId, path, headers, body) {
+  async sendRequest(merchantId, method, path, headers, body) {
     const pool = this.#pools.get(merchantId) ?? {
       agent: new Agent({
         keepAlive: true,
@@ -65,7 +66,6 @@ export class Http1Pools {
     this.#pools.set(merchantId, pool);
     const { agent, urlIndex } = pool;
     const url = this.urls[urlIndex % this.urls.length];
-    const method = body === undefined ? "GET" : "POST";
     const options = { agent, method, path, headers, timeout: REQUEST_TIMEOUT_MS };
     /** @type {number | undefined} */
     let queuedMs;

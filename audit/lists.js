@@ -170,8 +170,11 @@ export function findListDifferences(lists, payments, upgradedAt) {
       ownPayments.flatMap((p) => (p.isInGap ? p.exchanges[0].amount : [])),
     );
     const { describe, expect } = LIST_CONTENTS[name];
+    const paymentItems = items.filter(
+      ({ amount, type }) => !gapAmounts.has(Math.abs(amount)) && !type?.startsWith("payout"),
+    );
     const content = describeDifference(
-      normalize(items.filter(({ amount }) => !gapAmounts.has(Math.abs(amount))).flatMap(describe)),
+      normalize(paymentItems.flatMap(describe)),
       normalize(ownPayments.flatMap((p) => (p.isInGap ? [] : expect(p, p.exchanges[0].amount)))),
     );
     return [

@@ -14,7 +14,8 @@ import { Http2Connection } from "./http2-connection.js";
  * @typedef {{urls: string[], gatewayUrls: string[], caCertificate: string, merchantsFile: string,
  *   hasEdges: boolean}} Target
  * @typedef {{url: URL, connectedAt: number, connection?: Http2Connection}} Endpoint
- * @typedef {{merchant: Merchant, path: string, key?: string, body?: string}} Request GET without `body`
+ * @typedef {{merchant: Merchant, path: string, key?: string, body?: string, method?: string}} Request
+ *   `method` defaults to POST with a `body`, and to GET without
  * @typedef {Request & {kind: Exchange["kind"], key: string, amount: number, manual: boolean}} Operation
  */
 
@@ -58,7 +59,7 @@ export class MerchantClient {
   async sendOperation(operation, bypassesEdge) {
     const sentAt = Date.now();
     const hasEdges = this.#hasEdges;
-    const { status, headers, body, edge, socketError, queuedMs } = await this.#sendRequest(
+    const { status, headers, body, edge, socketError, queuedMs } = await this.sendRequest(
       operation,
       bypassesEdge,
     );
@@ -97,7 +98,7 @@ export class MerchantClient {
    */
   async fetchDocument(request) {
     for (let attempt = 1; ; attempt++) {
-      const { status, body } = await this.#sendRequest(request, false);
+      const { status, body } = await this.sendRequest(request, false);
       if (status === 200) return JSON.parse(body);
       if (![0, 429, 503].includes(status) || attempt === MAX_SETUP_ATTEMPTS) {
         throw new Error(`${request.path} got status ${status} at attempt ${attempt}: ${body}`);
@@ -111,17 +112,18 @@ export class MerchantClient {
    * @param {boolean} bypassesEdge
    * @returns {Promise<import("./http1-pools.js").Response>}
    */
-  async #sendRequest({ merchant, path, key, body }, bypassesEdge) {
+  async sendRequest(request, bypassesEdge) {
+    const { merchant, path, key, body, method = body === undefined ? "GET" : "POST" } = request;
     /** @type {Record<string, string>} */
     const headers = { authorization: `Bearer ${merchant.api_key}` };
     if (body !== undefined) {
       headers["content-type"] = "application/x-www-form-urlencoded";
       if (key) headers["idempotency-key"] = key;
     }
-    if (!bypassesEdge) return this.#pools.sendRequest(merchant.id, path, headers, body);
+    if (!bypassesEdge) return this.#pools.sendRequest(merchant.id, method, path, headers, body);
     const endpoint = this.#gateways[randomInt(this.#gateways.length)];
     const pseudoHeaders = {
-      ":method": body === undefined ? "GET" : "POST",
+      ":method": method,
       ":scheme": "https",
       ":authority": endpoint.url.host,
       ":path": path,

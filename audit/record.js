@@ -2,6 +2,7 @@
 import { createReadStream, existsSync, readFileSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { AMOUNTS_PER_CHECKOUT, FIRST_CHECKOUT_AMOUNT } from "./checkouts.js";
 import { parseJsonLines } from "./cluster.js";
 
 /**
@@ -19,18 +20,21 @@ import { parseJsonLines } from "./cluster.js";
  * @typedef {{event: string, acquirer: string, transaction_id?: string, reference?: string,
  *   amount: number, approved?: boolean, matched?: boolean, fault?: string,
  *   received_at_ms: number}} AcquirerEvent
- * @typedef {{type: "step" | "episode" | "outage" | "recovery" | "drain" | "close" | "cutoff" | "gap",
- *   name: string,
+ * @typedef {{type: "step" | "episode" | "outage" | "recovery" | "drain" | "close" | "cutoff" | "gap" |
+ *   "payout", name: string,
  *   startedAt: number, endedAt: number, keepsEpoch?: boolean, failedEdges?: string[]}} TimelineEntry
  * @typedef {{id: string, type: string, merchant: string, isSigned: boolean}} Delivery
  * @typedef {{exchanges: Exchange[], rows: LedgerRow[], events: AcquirerEvent[],
  *   deliveries?: Delivery[], isInGap?: boolean}} Payment `deliveries` is absent unless the merchant
  *   has a webhook endpoint. `isInGap` means that a restore may have lost one of its operations.
+ * @typedef {import("./checkouts.js").Checkout & {events: AcquirerEvent[],
+ *   storedCopies: import("./stored-data.js").StoredCopy[]}} RecordedCheckout
  * @typedef {{payments: Payment[], timeline: TimelineEntry[], inquiryTimes: number[],
+ *   checkouts: RecordedCheckout[], finances: import("./money-checks.js").Finances[],
  *   accounts: import("./accounts.js").Account[], lists: import("./lists.js").List[]}} RunRecord
  */
 
-/** Smaller amounts belong to other clients, such as `lantern load`, and are ignored. */
+/** Smaller amounts belong to checkouts.js, or to other clients such as `lantern load`. */
 export const FIRST_AMOUNT = 50_000_000;
 export const UNKEYED_KINDS = ["changed", "retrieve", "foreign"];
 
@@ -59,6 +63,53 @@ function readLines(file, consume) {
 
 /** @type {(file: string, consume: (value: any) => void) => Promise<unknown>} */
 const readJsonLines = (file, consume) => readLines(file, (line) => consume(JSON.parse(line)));
+
+/**
+ * Returns no lines for a file that the run has not written.
+ * @param {string} directory
+ * @param {string} name
+ */
+export function readOptionalLines(directory, name) {
+  const file = join(directory, name);
+  return existsSync(file) ? parseJsonLines(readFileSync(file, "utf8")) : [];
+}
+
+/**
+ * Returns the checkouts by their first amounts, without their acquirers' records.
+ * @param {string} directory
+ */
+function readCheckouts(directory) {
+  /** @type {Map<number, RecordedCheckout>} */
+  const checkouts = new Map();
+  for (const checkout of readOptionalLines(directory, "checkouts.jsonl")) {
+    checkouts.set(checkout.firstAmount, { ...checkout, events: [], storedCopies: [] });
+  }
+  for (const copy of readOptionalLines(directory, "markers.jsonl")) {
+    checkouts.get(copy.amount)?.storedCopies.push(copy);
+  }
+  return checkouts;
+}
+
+/**
+ * @param {string} directory
+ * @param {{merchant: string | undefined, events: AcquirerEvent[]}[]} sources
+ */
+function readFinances(directory, sources) {
+  /** @type {Map<string | undefined, import("./money-checks.js").Finances>} */
+  const finances = new Map();
+  for (const books of readOptionalLines(directory, "books.jsonl")) {
+    finances.set(books.merchant, { ...books, events: [], transfers: [], returns: [] });
+  }
+  for (const { merchant, events } of sources) finances.get(merchant)?.events.push(...events);
+  for (const name of /** @type {const} */ (["transfers", "returns"])) {
+    for (const transfer of readOptionalLines(directory, `${name}.jsonl`)) {
+      const recipient = finances.get(transfer.merchant);
+      if (!recipient) throw new Error(`${transfer.id} pays the unknown ${transfer.merchant}`);
+      recipient[name].push(transfer);
+    }
+  }
+  return [...finances.values()];
+}
 
 /**
  * @param {string} directory of a run, which may still be in progress
@@ -114,7 +165,8 @@ export async function readRecord(directory) {
   if (existsSync(webhookFile)) {
     await readJsonLines(webhookFile, (line) => {
       if (line.subscriber) subscribers.add(line.subscriber);
-      else (getPayment(line.amount).deliveries ??= []).push(line);
+      else if (!line.type.startsWith("payout."))
+        (getPayment(line.amount).deliveries ??= []).push(line);
     });
   }
   await readExchanges(directory, (exchange) => {
@@ -148,6 +200,7 @@ export async function readRecord(directory) {
     });
   });
 
+  const checkouts = readCheckouts(directory);
   /** @type {number[]} */
   const inquiryTimes = [];
   /** @type {Map<string, AcquirerEvent[]>} */
@@ -162,9 +215,11 @@ export async function readRecord(directory) {
       if (event.matched) reversals.set(key, [...(reversals.get(key) ?? []), event]);
     } else if (event.amount >= FIRST_AMOUNT) {
       getPayment(event.amount).events.push(event);
+    } else if (event.amount >= FIRST_CHECKOUT_AMOUNT) {
+      checkouts.get(event.amount - (event.amount % AMOUNTS_PER_CHECKOUT))?.events.push(event);
     }
   });
-  for (const { events } of payments.values()) {
+  for (const { events } of [...payments.values(), ...checkouts.values()]) {
     const approvals = events.filter((event) => event.event === "authorization" && event.approved);
     events.push(...approvals.flatMap((event) => reversals.get(getTransactionKey(event)) ?? []));
   }
@@ -183,5 +238,19 @@ export async function readRecord(directory) {
   const [accounts, lists] = ["accounts.jsonl", "lists.jsonl"].map((name) =>
     parseJsonLines(readFileSync(join(directory, name), "utf8")),
   );
-  return { payments: [...payments.values()], timeline, inquiryTimes, accounts, lists };
+  const finances = readFinances(directory, [
+    ...[...payments.values()].map(({ exchanges, events }) => {
+      return { merchant: exchanges.find(({ kind }) => kind === "payment")?.merchant, events };
+    }),
+    ...checkouts.values(),
+  ]);
+  return {
+    payments: [...payments.values()],
+    checkouts: [...checkouts.values()],
+    finances,
+    timeline,
+    inquiryTimes,
+    accounts,
+    lists,
+  };
 }

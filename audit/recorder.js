@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { appendFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { readAccounts } from "./accounts.js";
+import { CheckoutTraffic } from "./checkouts.js";
 import { logProgress } from "./cluster.js";
 import { followLists } from "./lists.js";
 import { startLoadSampling } from "./machine-load.js";
@@ -27,6 +28,8 @@ export class Recorder {
   #clientLagMs = 0;
   /** @type {Promise<import("./lists.js").List[]> | undefined} */
   #lists;
+  /** @type {CheckoutTraffic | undefined} */
+  #checkouts;
 
   /**
    * @param {string} directory
@@ -92,6 +95,23 @@ export class Recorder {
     });
   }
 
+  /** @param {number} rate new checkouts a second */
+  startCheckouts(rate) {
+    const outputFile = join(this.directory, "checkouts.jsonl");
+    this.#checkouts = new CheckoutTraffic(this.client, outputFile, rate);
+    this.#checkouts.startArrivals();
+  }
+
+  pauseArrivals() {
+    this.sendCommand("pause-arrivals");
+    this.#checkouts?.stopArrivals();
+  }
+
+  resumeArrivals() {
+    this.sendCommand("resume-arrivals");
+    this.#checkouts?.startArrivals();
+  }
+
   /** @param {import("./merchants.js").Command} command */
   sendCommand(command) {
     if (typeof command === "object") this.client.setPublicUrls(command);
@@ -102,6 +122,8 @@ export class Recorder {
   stopTraffic() {
     return this.recordInterval({ type: "drain", name: "" }, async () => {
       this.sendCommand("stop");
+      this.#checkouts?.stopArrivals();
+      await this.#checkouts?.waitForCheckouts();
       for (const { exit } of this.#merchantProcesses) {
         const [exitCode] = await exit;
         if (exitCode !== 0) throw new Error(`A merchant process exited with ${exitCode}`);

@@ -127,9 +127,11 @@ export class Backup {
     const exceptions = parseJsonLines(await this.#cluster.runCommand("settlement exceptions"));
     const suspensions = exceptions.filter((e) => e.kind.endsWith("_suspended") && !e.closed);
     logProgress(`${suspensions.length} captures and refunds are suspended`);
-    for (const { id, object_id: objectId } of suspensions) {
-      const action = failedIds.has(objectId) ? "mark-failed" : "resubmit";
-      await this.#cluster.runCommand(`settlement ${action}`, id);
+    for (const action of ["mark-failed", "resubmit"]) {
+      const ids = suspensions.flatMap(({ id, object_id: objectId }) =>
+        failedIds.has(objectId) === (action === "mark-failed") ? [id] : [],
+      );
+      if (ids.length > 0) await this.#cluster.runCommand(`settlement ${action}`, ids.join(" "));
     }
   }
 

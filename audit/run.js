@@ -6,7 +6,9 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { Cluster, logProgress, reportFailure } from "./cluster.js";
+import { Disks } from "./disks.js";
 import { EPISODES, FINAL_EPISODE } from "./episodes.js";
+import { Finance } from "./finance.js";
 import { Recorder, TRAFFIC_OPTIONS } from "./recorder.js";
 import { Backup } from "./restore.js";
 import { StepRunner } from "./steps.js";
@@ -21,6 +23,7 @@ const { values: options, positionals: upArguments } = parseArgs({
   allowPositionals: true,
   options: {
     ...TRAFFIC_OPTIONS,
+    "checkout-rate": { type: "string", default: "0" },
     dir: { type: "string" },
     duration: { type: "string", default: "Infinity" },
     episodes: { type: "string", default: "single,combined" },
@@ -30,7 +33,7 @@ const { values: options, positionals: upArguments } = parseArgs({
 if (!options.dir) {
   throw new Error(
     "Usage: run.js --dir NEW_DIRECTORY [--rate N] [--episodes A,B] [--duration SECONDS] " +
-      "[--storm-epochs A,B] [--old-launcher FILE] [-- DEV_UP_OPTIONS]",
+      "[--checkout-rate N] [--storm-epochs A,B] [--old-launcher FILE] [-- DEV_UP_OPTIONS]",
   );
 }
 const directory = options.dir;
@@ -45,6 +48,8 @@ const episodes = options.episodes.split(",").flatMap((name) => {
 });
 const cluster = new Cluster(join(directory, "cluster"));
 const backup = new Backup(cluster, directory);
+const disks = new Disks(cluster);
+const checkoutRate = Number(options["checkout-rate"]);
 
 /**
  * @param {Recorder} recorder
@@ -85,9 +90,19 @@ mkdirSync(directory);
 if (options["old-launcher"]) installOldRelease(directory, options["old-launcher"]);
 try {
   await cluster.runCommand("dev up", upArguments.join(" "));
+  if (episodes.some(({ faults }) => faults.some((step) => step.startsWith("cut-power")))) {
+    await cluster.runCommand("dev down");
+    await disks.moveData(join(directory, "disks"));
+    await cluster.runCommand("dev up");
+  }
   const recorder = new Recorder(directory, cluster, cluster.readTarget());
-  const stepRunner = new StepRunner(recorder, backup);
+  const finance = new Finance(recorder);
+  const stepRunner = new StepRunner(recorder, backup, disks, finance);
   await startWebhookReceiver(recorder.client, join(directory, "webhooks.jsonl"));
+  if (checkoutRate > 0) {
+    await finance.setFeePlan();
+    recorder.startCheckouts(checkoutRate);
+  }
   recorder.startTraffic(options);
   const deadline = Date.now() + 1000 * Number(options.duration);
   try {
@@ -102,6 +117,7 @@ try {
   await recorder.stopTraffic();
   await Promise.all(stepRunner.backgroundCommands);
   await recorder.closeBatches();
+  if (checkoutRate > 0) await finance.recordFinalState();
   await Promise.all([
     cluster.runCommand("dev acquirer-log", "", join(directory, "acquirers.jsonl")),
     cluster.runCommand("settlement exceptions", "", join(directory, "exceptions.jsonl")),
@@ -110,7 +126,8 @@ try {
   await cluster.runCommand("ledger check").catch(reportFailure);
 } finally {
   await backup.killArchiver();
-  await cluster.runCommand("dev down");
+  await cluster.runCommand("dev down").catch(reportFailure);
+  await disks.unmountAll();
 }
 logProgress("The cluster has stopped; checking the record");
 const checker = fork(new URL("check.js", import.meta.url), [directory], {

@@ -1,6 +1,8 @@
 // The steps of an episode. One that is not listed here is an argument list of `lantern dev fault`.
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { reportFailure, waitUntil } from "./cluster.js";
+import { recordStoredMarkers } from "./stored-data.js";
 import { upgradeNode } from "./upgrade.js";
 
 export class StepRunner {
@@ -13,22 +15,30 @@ export class StepRunner {
   /**
    * @param {import("./recorder.js").Recorder} recorder
    * @param {import("./restore.js").Backup} backup
+   * @param {import("./disks.js").Disks} disks
+   * @param {import("./finance.js").Finance} finance
    */
-  constructor(recorder, backup) {
+  constructor(recorder, backup, disks, finance) {
     const { cluster, directory } = recorder;
     this.#cluster = cluster;
     this.#actions = {
       sleep: (durationMs) => sleep(Number(durationMs)),
-      // Avoids the start-up time of a command.
-      sigkill(site) {
-        const nodes = cluster.readManifest().nodes.filter((node) => node.site === site);
-        nodes.forEach((node) => process.kill(node.pid, "SIGKILL"));
-      },
+      sigkill: (targets) => cluster.signalNodes(targets, "SIGKILL"),
+      sigstop: (targets) => cluster.signalNodes(targets, "SIGSTOP"),
+      "cut-power": (targets) => disks.cutPower(targets),
+      "restore-power": (targets) => disks.restorePower(targets),
+      wipe: (target) => disks.wipe(target),
+      "wait-for-close": () => recorder.closeBatches(),
+      "start-payout": () => finance.startPayoutRun(),
+      "kill-payout": () => finance.killPayoutCommand(),
+      "return-payout": () => finance.returnPayout(),
+      "search-files": (deadlineMs) =>
+        recordStoredMarkers(cluster, Number(deadlineMs), join(directory, "markers.jsonl")),
       switchover: (site) => cluster.runCommand("switchover", `--to ${site}`),
       close: () => this.backgroundCommands.push(recorder.closeBatches().catch(reportFailure)),
       // Open operations are still retried. New ones would use up the clients' file descriptors.
-      "pause-arrivals": () => recorder.sendCommand("pause-arrivals"),
-      "resume-arrivals": () => recorder.sendCommand("resume-arrivals"),
+      "pause-arrivals": () => recorder.pauseArrivals(),
+      "resume-arrivals": () => recorder.resumeArrivals(),
       async "restart-sandbox"(upArguments) {
         await cluster.runCommand("dev down");
         await cluster.runCommand("dev up", upArguments);

@@ -19,7 +19,8 @@ const MAX_PAYMENT_DURATION_MS = MAX_ACQUIRER_LATENCY_MS + MAX_ADDED_LATENCY_MS;
 /** A request that waits longer for anything but its acquirer was held in place of a refusal. */
 const MAX_HOLD_MS = 3000;
 /** The steps that neither stop nor restore service, and so do not restart MAX_REFUSAL_MS. */
-const NEUTRAL_STEPS = /^(sleep|wait-for-|pass-cutoff|close|backup|\w+-archiver|acquirer )/;
+const NEUTRAL_STEPS =
+  /^(sleep|wait-for-|pass-cutoff|close|backup|\w+-archiver|acquirer |\w+-payout|search-)/;
 
 /** @param {Exchange} exchange */
 const isAnswer = (exchange) => exchange.id !== undefined;
