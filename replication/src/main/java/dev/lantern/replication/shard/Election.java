@@ -104,7 +104,8 @@ final class Election implements ShardRole {
    * of this log, unless there is an installed base that this log includes. That one must not move,
    * although a rebuilt log starts after it. A sealed log replica's tail starts at an earlier base.
    * The other site can lack the start of a rebuilt log, so an earlier known base takes precedence
-   * if a sealed log replica has the entries between the two.
+   * if a sealed log replica has the entries between the two, or if the journal is known to be
+   * rebuilt. Without those entries no log replica can join, and the set waits for the other site.
    */
   private LogPosition findConservativeBase() {
     if (configuration.getInstalledTerm() > 0 && context.holdsBase(configuration)) {
@@ -112,7 +113,11 @@ final class Election implements ShardRole {
     }
     long index = context.log().getStart().getIndex();
     LogPosition knownBase = context.replicatedLog().getKnownBase();
-    if (knownBase.getIndex() < index && hasSealedTailFrom(knownBase)) {
+    Member self = context.getSelf();
+    boolean isRebuilt =
+        RebuiltJournals.mayStartAfterStandby(
+            configuration, self, context.getLocation(self.getNode()));
+    if (knownBase.getIndex() < index && (isRebuilt || hasSealedTailFrom(knownBase))) {
       return knownBase;
     }
     for (Map.Entry<Member, LogSummary> sealed : sealedLogs.entrySet()) {

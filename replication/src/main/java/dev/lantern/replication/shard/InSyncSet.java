@@ -165,7 +165,7 @@ final class InSyncSet {
     // Among survivors, no log may have the entries after a base that precedes this log.
     return configuration.getAdoptSurvivors()
             && knownBase.getIndex() < context.log().getStart().getIndex()
-        ? conservativeBase
+        ? LogPositions.getLater(conservativeBase, knownBase)
         : knownBase;
   }
 

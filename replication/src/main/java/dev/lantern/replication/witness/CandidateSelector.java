@@ -66,8 +66,10 @@ final class CandidateSelector {
                   (String node) -> getReplica(node, shard).getLast(), LogPositions.ORDER.reversed())
               .thenComparingLong(node -> getReplica(node, shard).getStartIndex());
     }
+    boolean hasOtherSite = isOtherSiteLiveOrRetired(view, hosts, site);
     hosts.removeIf(node ->
         topology.getNode(node).location() != site
+            || (!hasOtherSite && survivors.needsOtherSite(node, shard))
             || !canLead.test(node)
             || getReplica(node, shard).getNeedsSnapshot()
             || getStanding(node, shard) == Standing.INELIGIBLE);
@@ -165,6 +167,13 @@ final class CandidateSelector {
     if (!stores.isEmpty() && !hasSecondLocation(view, hosts, site)) {
       return "shard " + shard.getShard() + " has no second location";
     }
+    if (!isOtherSiteLiveOrRetired(view, hosts, site)
+        && stores.stream().anyMatch(store -> survivors.needsOtherSite(store, shard))) {
+      return ("the journal of shard %d was rebuilt, so the log replicas cannot hold its latest"
+              + " entries. Start a store of site %2$s or, if that site is destroyed, run 'lantern"
+              + " cluster retire-site %2$s'")
+          .formatted(shard.getShard(), site.getOtherSite().getLabel());
+    }
     boolean isTargetUnreachable =
         shard.getAdoptSurvivors()
             && !stores.isEmpty()
@@ -201,9 +210,13 @@ final class CandidateSelector {
   }
 
   private boolean hasSecondLocation(ClusterView view, List<String> hosts, Location site) {
+    return hasLiveLogReplica() || isOtherSiteLiveOrRetired(view, hosts, site);
+  }
+
+  private boolean isOtherSiteLiveOrRetired(ClusterView view, List<String> hosts, Location site) {
     return view.getRetiredSite().equals(site.getOtherSite().getLabel())
-        || hasLiveLogReplica()
-        || hosts.stream().anyMatch(node -> topology.getNode(node).location() != site);
+        || hosts.stream()
+            .anyMatch(node -> topology.getNode(node).location() == site.getOtherSite());
   }
 
   private Standing getStanding(String node, ShardConfiguration shard) {

@@ -7,6 +7,7 @@ import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.StoreReport;
 import dev.lantern.replication.shard.LogPositions;
+import dev.lantern.replication.shard.RebuiltJournals;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,21 @@ record SurvivingLogs(Topology topology, ClusterHealth health) {
       }
     }
     return last.getIndex() > 0 && !LogPositions.isAfter(findTarget(shard), last);
+  }
+
+  /**
+   * Returns whether only a store of the other site can be the second location of {@code store}: its
+   * journal was rebuilt, and no log replica has the entries between the base and its start (R4).
+   */
+  boolean needsOtherSite(String store, ShardConfiguration shard) {
+    NodeHealth node = health.getNode(store);
+    long startIndex = node.getReplica(shard.getShard()).getStartIndex();
+    return RebuiltJournals.mayStartAfterStandby(
+            shard, node.getReport().getStore().getMember(), topology.getNode(store).location())
+        && startIndex > shard.getInitialBase().getIndex()
+        && listLogs(shard).stream()
+            .filter(log -> topology.getNode(log.node()).role() == Role.LOG_REPLICA)
+            .noneMatch(log -> log.replica().getLast().getIndex() >= startIndex);
   }
 
   /** Explains why the stores of one site do not reach the target, and how to continue. */

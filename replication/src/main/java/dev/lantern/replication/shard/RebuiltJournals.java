@@ -1,0 +1,25 @@
+package dev.lantern.replication.shard;
+
+import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.proto.Member;
+import dev.lantern.replication.proto.ShardConfiguration;
+
+/** Tells when the start of a surviving journal is no valid base (R4). */
+public final class RebuiltJournals {
+  private RebuiltJournals() {}
+
+  /**
+   * Returns whether the standby can lack the start of the journal of {@code store} at {@code site}.
+   * A trimmed journal starts at or before a base. One that replaces a lost journal starts at the
+   * store's checkpoint, which can have committed through the log replicas alone.
+   */
+  public static boolean mayStartAfterStandby(
+      ShardConfiguration configuration, Member store, Location site) {
+    return configuration.getAdoptSurvivors()
+        && configuration.getInstalledSite().equals(site.getLabel())
+        && configuration.getInSyncList().stream()
+            .anyMatch(member ->
+                member.getNode().equals(store.getNode())
+                    && member.getDiskId() != store.getDiskId());
+  }
+}
