@@ -1712,6 +1712,24 @@ components:
             - {type: string, pattern: "^ch_"}
             - $ref: "#/components/schemas/Charge"
         balance_transaction: {$ref: "#/components/schemas/ExpandableTransaction"}
+        destination_details:
+          description: >-
+            Present once the refund has succeeded. Store the reference: after a restore, the operator
+            finds the refund by it.
+          type: object
+          additionalProperties: false
+          required: [type, card]
+          properties:
+            type: {const: card}
+            card:
+              type: object
+              additionalProperties: false
+              required: [type, reference, reference_status, reference_type]
+              properties:
+                type: {const: refund}
+                reference: {type: string, pattern: "^[0-9A-Z]{12}$"}
+                reference_status: {const: available}
+                reference_type: {const: retrieval_reference_number}
         reason: {enum: [duplicate, fraudulent, requested_by_customer, null]}
         metadata: {$ref: "#/components/schemas/Metadata"}
     RefundList:

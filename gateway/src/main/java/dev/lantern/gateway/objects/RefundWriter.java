@@ -4,6 +4,8 @@ import static dev.lantern.gateway.objects.ObjectFields.writeNullableString;
 
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.validation.Expansions;
+import dev.lantern.payments.acquirer.AcquirerReferences;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationView;
@@ -46,9 +48,27 @@ public final class RefundWriter {
     } else {
       json.writeString(ObjectType.BALANCE_TRANSACTION.formatId(refund.getReference()));
     }
+    // The replay of a refund from before format 4 stays as it was.
+    if (refund.getOutcome() == Outcome.APPROVED && refund.getDecision().getHasChargeEvents()) {
+      writeDestination(json, refund);
+    }
     writeNullableString(json, "reason", details.getReason());
     ObjectFields.writeMetadata(json, details.getMetadataList());
     json.writeEndObject();
+  }
+
+  /** After a restore, this reference is all that links a deferred refund to its acquirer's line. */
+  private static void writeDestination(JsonGenerator json, Operation refund) {
+    json.writeObjectPropertyStart("destination_details")
+        .writeStringProperty("type", "card")
+        .writeObjectPropertyStart("card")
+        .writeStringProperty("type", "refund")
+        .writeStringProperty(
+            "reference", AcquirerReferences.formatReference(Attempts.getLastSentReference(refund)))
+        .writeStringProperty("reference_status", "available")
+        .writeStringProperty("reference_type", "retrieval_reference_number")
+        .writeEndObject()
+        .writeEndObject();
   }
 
   private static String getStatus(Outcome outcome) {
