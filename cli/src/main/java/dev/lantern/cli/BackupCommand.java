@@ -66,7 +66,7 @@ final class BackupCommand {
                 directory, cluster::readConfiguration, () -> readStatus(witnesses), settings)) {
       List<Consumer<Duration>> reporters =
           IntStream.range(0, listWitnesses(witnesses).size())
-              .mapToObj(index -> createAgeReporter(witnesses, index))
+              .mapToObj(index -> createAgeReporter(witnesses, index, !isOnce))
               .toList();
       if (isOnce) {
         archiver.archiveOnce();
@@ -88,12 +88,13 @@ final class BackupCommand {
     return client.getConfiguration().getNodes(Role.WITNESS);
   }
 
-  private static Consumer<Duration> createAgeReporter(ReloadingAdminClient client, int index) {
+  private static Consumer<Duration> createAgeReporter(
+      ReloadingAdminClient client, int index, boolean isContinuous) {
     return age ->
         client
             .withNodes(listWitnesses(client).stream().skip(index).limit(1).toList())
             .post(
-                WitnessRoutes.ARCHIVE_PATH,
+                WitnessRoutes.ARCHIVE_PATH + "?continuous=" + isContinuous,
                 new WitnessRoutes.ArchiveReport(age.toMillis()),
                 Map.class);
   }

@@ -30,13 +30,17 @@ public final class WitnessProcess {
                 WitnessTimings.DEFAULT,
                 LOG::info));
     DiskProbe diskProbe = DiskProbe.startProbe(runtime.getNode().dataDirectory());
+    ArchiveProgress archive = new ArchiveProgress();
     loop.runAndWait(() ->
         loop.schedulePeriodically(
-            DiskProbe.PERIOD_NANOS, () -> node.setDiskFailing(diskProbe.isFailing())));
+            DiskProbe.PERIOD_NANOS,
+            () -> {
+              node.setDiskFailing(diskProbe.isFailing());
+              node.setArchiverRunning(archive.isArchiverRunning());
+            }));
     InDoubtPoller poller =
         loop.callAndWait(
             () -> new InDoubtPoller(loop, loop.getRpc(), runtime.getTopology(), node::getView));
-    ArchiveProgress archive = new ArchiveProgress();
     StatusSource source = new StatusSource(runtime, node, poller, archive);
     new WitnessRoutes(loop, node, source, archive).registerRoutes(runtime.getAdminServer());
     runtime

@@ -31,7 +31,7 @@ public final class WitnessRoutes {
    */
   public static final String STATUS_PATH = "/v1/status";
 
-  /** Takes an {@link ArchiveReport}. */
+  /** Takes an {@link ArchiveReport}, with {@code ?continuous=true} if more will follow. */
   public static final String ARCHIVE_PATH = "/v1/archive";
 
   /** Returns the {@link ClusterStatus} that this witness itself observes. */
@@ -98,7 +98,9 @@ public final class WitnessRoutes {
       throw new AdminException(
           HTTP_BAD_REQUEST, "age_ms=" + ageMs + " is not from 0 to " + MAX_ARCHIVE_AGE.toMillis());
     }
-    archive.recordAge(Duration.ofMillis(ageMs));
+    archive.recordAge(
+        Duration.ofMillis(ageMs),
+        request.findQueryParameter("continuous").map(Boolean::parseBoolean).orElse(false));
     return Map.of();
   }
 

@@ -88,6 +88,11 @@ final class CustomerCalls {
     respondWithChange(request, commitChange(request, flow));
   }
 
+  /** The same for a change that erases data, which a restore must not undo once it is answered. */
+  void serveErasure(OperationRequest request, ChangeFlow flow) {
+    respondWithChange(request, commitChange(request, flow).thenCompose(store::awaitArchive));
+  }
+
   void respondWithChange(
       OperationRequest request, CompletableFuture<SubmissionResult.Completed> change) {
     continueRequest(

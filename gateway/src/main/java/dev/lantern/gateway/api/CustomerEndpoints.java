@@ -128,7 +128,8 @@ final class CustomerEndpoints {
         calls
             .commitChange(request, calls.skipIfRepeated(request, flow))
             .thenCompose(deleted ->
-                eraser.eraseCardNumbers(merchant, id.getReference()).thenApply(_ -> deleted)));
+                eraser.eraseCardNumbers(merchant, id.getReference()).thenApply(_ -> deleted))
+            .thenCompose(eraser.store()::awaitArchive));
   }
 
   private void listCustomers(ApiCall call) {

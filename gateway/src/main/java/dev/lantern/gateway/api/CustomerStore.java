@@ -172,6 +172,11 @@ final class CustomerStore {
                 shard, request.toBuilder().setFirstSequence(response.getNextSequence()).build()));
   }
 
+  /** Completes with {@code result} once a restore would keep the steps that have committed. */
+  <T> CompletableFuture<T> awaitArchive(T result) {
+    return queries.awaitArchive().thenApply(_ -> result);
+  }
+
   /** Completes with whether the leader of {@code term} still leads the shard of the reference. */
   CompletableFuture<Boolean> confirmTerm(long reference, long term) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();

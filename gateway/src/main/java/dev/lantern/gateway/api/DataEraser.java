@@ -135,7 +135,10 @@ record DataEraser(
             .build());
   }
 
-  /** A restore can lose the request, and an operator then repeats it from this line. */
+  /**
+   * A restore can lose a request that no archiver ran for, and an operator then repeats it from
+   * this line.
+   */
   private static void logRequest(Merchant merchant, String action, String id) {
     LOGGER.info("Erasure requested: merchant={} action={} id={}", merchant.id(), action, id);
   }

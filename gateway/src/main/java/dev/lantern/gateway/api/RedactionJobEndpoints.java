@@ -75,7 +75,7 @@ final class RedactionJobEndpoints {
   private void runJob(ApiCall call) {
     call.getParameters().requireKnownKeys(Set.of());
     OperationRequest request = createRequest(call);
-    calls.serveChange(
+    calls.serveErasure(
         request,
         calls.skipIfRepeated(
             request,

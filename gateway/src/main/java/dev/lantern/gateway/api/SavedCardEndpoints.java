@@ -94,7 +94,7 @@ final class SavedCardEndpoints {
   private void detachCard(ApiCall call) {
     call.getParameters().requireKnownKeys(Set.of());
     OperationRequest request = createRequest(call);
-    calls.serveChange(
+    calls.serveErasure(
         request,
         calls.skipIfRepeated(
             request,

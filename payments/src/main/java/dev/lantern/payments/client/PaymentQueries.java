@@ -22,16 +22,19 @@ import dev.lantern.payments.proto.ReadCustomer;
 import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.proto.WatchOperationResponse;
+import dev.lantern.replication.gateway.ArchiveBarrier;
 import dev.lantern.replication.gateway.ShardClient;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -182,6 +185,14 @@ public final class PaymentQueries {
         TIMEOUT_NANOS,
         onErased,
         onTimeout);
+  }
+
+  /** Completes once every payment shard has passed the {@link ArchiveBarrier}. */
+  public CompletableFuture<Void> awaitArchive() {
+    return CompletableFuture.allOf(
+        IntStream.rangeClosed(1, paymentShardCount)
+            .mapToObj(shard -> ArchiveBarrier.awaitShard(shardClient, shard))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Passes the term that leads {@code shard} after this call to {@code onTerm}; 0 on a timeout. */

@@ -87,6 +87,7 @@ public final class ShardClient {
   private long requestCount;
   private boolean isIsolated;
   private boolean hasFormat4;
+  private boolean isArchiverRunning;
 
   public ShardClient(Scheduler scheduler, Rpc rpc, Topology topology) {
     this.scheduler = scheduler;
@@ -104,6 +105,7 @@ public final class ShardClient {
   /** Adopts the leaders of {@code view}. A leader counts once it has installed its in-sync set. */
   public void updateView(ClusterView view) {
     hasFormat4 = ClusterFormat.hasFormat4(view);
+    isArchiverRunning = view.getIsArchiverRunning();
     isIsolated = view.getIsolatedGatewaysList().contains(rpc.getLocalAddress().node());
     for (ShardConfiguration configuration : view.getShardsList()) {
       int shard = configuration.getShard();
@@ -217,6 +219,10 @@ public final class ShardClient {
   /** Returns whether every replica can apply a command of format 4. */
   public boolean hasFormat4() {
     return hasFormat4;
+  }
+
+  boolean isArchiverRunning() {
+    return isArchiverRunning;
   }
 
   public Scheduler getScheduler() {

@@ -10,17 +10,27 @@ import org.jspecify.annotations.Nullable;
 public final class BackupSource {
   private final ShardContext context;
   private final @Nullable Applier applier;
-  private final boolean isServingLeader;
+  private final @Nullable Leader servingLeader;
 
-  BackupSource(ShardContext context, @Nullable Applier applier, boolean isServingLeader) {
-    this.isServingLeader = isServingLeader;
+  BackupSource(ShardContext context, @Nullable Applier applier, @Nullable Leader servingLeader) {
+    this.servingLeader = servingLeader;
     this.context = context;
     this.applier = applier;
   }
 
   /** Any other replica, such as one that has restarted, knows only a part of what is committed. */
   public boolean isServingLeader() {
-    return isServingLeader;
+    return servingLeader != null;
+  }
+
+  /**
+   * Answers the requests that wait until the archive has an entry through {@code index}. {@code
+   * onWaiter} runs at most once, when a request waits for a later entry. A follower does nothing.
+   */
+  public void reportArchivedIndex(long index, Runnable onWaiter) {
+    if (servingLeader != null) {
+      servingLeader.getArchiveWaiters().recordArchivedIndex(index, onWaiter);
+    }
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.lantern.common.rpc.RequestHandler;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.AppendResult;
+import dev.lantern.replication.proto.AwaitArchive;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.LogPosition;
@@ -46,6 +47,7 @@ final class Leader implements ShardRole, Leadership {
   private final Deque<PendingGrant> pendingGrants = new ArrayDeque<>();
   private final List<Cancellable> handlerRegistrations = new ArrayList<>();
   private final List<ByteString> openCommands = new ArrayList<>();
+  private final ArchiveWaiters archiveWaiters = new ArchiveWaiters();
   private final Runnable evaluationTask = this::evaluateAcknowledgements;
 
   /** Clients learn of this leader from the view that it needs for its own first commit. */
@@ -114,6 +116,10 @@ final class Leader implements ShardRole, Leadership {
 
   LeaderProgress getProgress() {
     return progress;
+  }
+
+  ArchiveWaiters getArchiveWaiters() {
+    return archiveWaiters;
   }
 
   /** Returns the index after which the log is still needed by the base or by a follower. */
@@ -321,6 +327,10 @@ final class Leader implements ShardRole, Leadership {
       isServing = true;
       LOG.info("Started leading: shard={} term={} epoch={}", context.shard(), term, epoch);
       applier.getStateMachine().startLeading(this);
+      registerHandler(
+          AwaitArchive.getDefaultInstance(),
+          (_, responder) ->
+              archiveWaiters.addWaiter(context.replicatedLog().getCommitIndex(), responder));
       requestDeferral.cancel();
     }
   }

@@ -178,8 +178,8 @@ final class ShardReplica {
   }
 
   BackupSource getBackupSource() {
-    boolean isServing = role instanceof Leader leader && leader.isServing();
-    return new BackupSource(context, applier, isServing);
+    return new BackupSource(
+        context, applier, role instanceof Leader leader && leader.isServing() ? leader : null);
   }
 
   void close(boolean deleteData) {

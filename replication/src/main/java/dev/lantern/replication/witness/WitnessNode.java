@@ -68,6 +68,7 @@ public final class WitnessNode {
   private WitnessState state = WitnessState.getDefaultInstance();
   private long lastTickNanos;
   private boolean isDiskFailing;
+  private boolean isArchiverRunning;
   private long ledTerm;
   private long warmUpEndMillis;
   private boolean isAwaitingFirstReports = true;
@@ -193,6 +194,11 @@ public final class WitnessNode {
   /** Takes the result of this witness's probe of its own disk. */
   public void setDiskFailing(boolean isDiskFailing) {
     this.isDiskFailing = isDiskFailing;
+  }
+
+  /** Takes whether an archiver keeps reporting an up-to-date archive to this witness. */
+  public void setArchiverRunning(boolean isArchiverRunning) {
+    this.isArchiverRunning = isArchiverRunning;
   }
 
   private boolean isHealthy(Topology.Node node) {
@@ -366,6 +372,8 @@ public final class WitnessNode {
       settings.updateReplicaCount(next);
       settings.updateRetention(next);
       recordWitnesses(next);
+      next.getViewBuilder()
+          .setIsArchiverRunning(isArchiverRunning && ClusterFormat.hasFormat4(state.getView()));
       if (new FormatUpgrade(topology, health).raiseVersion(next.getViewBuilder())) {
         eventLog.accept("Every node runs this release: formatVersion=" + ClusterFormat.CURRENT);
       }

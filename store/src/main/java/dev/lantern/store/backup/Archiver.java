@@ -46,6 +46,9 @@ public final class Archiver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
   private static final Duration POLL_PERIOD = Duration.ofSeconds(1);
 
+  /** Lets concurrent requests that wait for the archive share one fsync. */
+  private static final Duration MIN_POLL_PERIOD = Duration.ofMillis(20);
+
   private static final Duration MAX_FILE_CLOCK_LEAD = Duration.ofMinutes(1);
   private static final int MAX_SNAPSHOT_ATTEMPTS = 3;
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
@@ -65,6 +68,10 @@ public final class Archiver implements AutoCloseable {
 
   private interface Step {
     void run() throws IOException;
+  }
+
+  private interface DelaySource {
+    Duration getDelay() throws IOException;
   }
 
   private final Path directory;
@@ -167,8 +174,11 @@ public final class Archiver implements AutoCloseable {
     CompletionService<Void> tasks = new ExecutorCompletionService<>(executor);
     tasks.submit(() -> repeatStep("read the cluster status", this::refreshStatus));
     for (ShardArchiveWriter writer : writers) {
-      tasks.submit(
-          () -> repeatStep("archive shard " + writer.getShard(), () -> requireUpToDate(writer)));
+      tasks.submit(() ->
+          repeatStep(
+              "archive shard " + writer.getShard(),
+              () -> requireUpToDate(writer),
+              () -> reportProgress(writer)));
     }
     for (Consumer<Duration> reporter : ageReporters) {
       tasks.submit(
@@ -284,6 +294,28 @@ public final class Archiver implements AutoCloseable {
       }
       behindSinceNanosByShard.put(writer.getShard(), behindSinceNanos);
       throw e;
+    }
+  }
+
+  /**
+   * Tells the leader what a restore would reach. It responds after about {@link #POLL_PERIOD}, or
+   * sooner if a request waits for the archive. Returns how much longer to wait before the next
+   * read.
+   */
+  private Duration reportProgress(ShardArchiveWriter writer) throws IOException {
+    if (!writer.isRestorable()) {
+      return POLL_PERIOD;
+    }
+    String path = BackupRoutes.getProgressPath(writer.getShard(), writer.getLastIndex());
+    try {
+      client
+          .withNodes(listStores(writer.getShard(), true))
+          .withRequestTimeout(POLL_PERIOD.multipliedBy(2))
+          .post(path, Map.of(), Map.class);
+      return MIN_POLL_PERIOD;
+    } catch (AdminException e) {
+      // Release 0.3.0 lacks the route, and the next read reports any other cause.
+      return POLL_PERIOD;
     }
   }
 
@@ -414,10 +446,17 @@ public final class Archiver implements AutoCloseable {
   }
 
   private static Void repeatStep(String description, Step step) throws InterruptedException {
+    return repeatStep(description, step, () -> POLL_PERIOD);
+  }
+
+  private static Void repeatStep(String description, Step step, DelaySource delayAfterSuccess)
+      throws InterruptedException {
     boolean isFailing = false;
     while (true) {
+      Duration delay = POLL_PERIOD;
       try {
         step.run();
+        delay = delayAfterSuccess.getDelay();
         if (isFailing) {
           LOG.info("Can {} again", description);
         }
@@ -428,7 +467,7 @@ public final class Archiver implements AutoCloseable {
         }
         isFailing = true;
       }
-      Thread.sleep(POLL_PERIOD);
+      Thread.sleep(delay);
     }
   }
 }

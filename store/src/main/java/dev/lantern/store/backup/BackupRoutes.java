@@ -19,7 +19,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The admin routes on which a store streams length-delimited {@link BackupRecord}s. */
@@ -27,6 +29,7 @@ public final class BackupRoutes {
   private static final String PATH = "/v1/backup/shards/";
   private static final String CONTENT_TYPE = "application/octet-stream";
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration PROGRESS_RESPONSE_DELAY = Duration.ofSeconds(1);
   private static final int SEGMENTS_PER_CHUNK = 128;
   private static final int MAX_RANGES_PER_RESPONSE = 64;
 
@@ -40,6 +43,10 @@ public final class BackupRoutes {
 
   static String getEntriesPath(int shard, long afterIndex) {
     return PATH + shard + "/entries?after=" + afterIndex;
+  }
+
+  static String getProgressPath(int shard, long archivedIndex) {
+    return PATH + shard + "/progress?archived=" + archivedIndex;
   }
 
   static String getSnapshotPath(int shard) {
@@ -65,6 +72,23 @@ public final class BackupRoutes {
     runtime
         .getAdminServer()
         .addStreamRoute("GET", PATH + "{shard}/snapshot", CONTENT_TYPE, this::sendSnapshot);
+    runtime.getAdminServer().addRoute("POST", PATH + "{shard}/progress", this::recordProgress);
+  }
+
+  /** Responds after a second, or as soon as a request waits for an entry that is not archived. */
+  private Map<String, Object> recordProgress(AdminRequest request) {
+    int shard = parseShard(request);
+    long index = Long.parseLong(request.getQueryParameter("archived"));
+    CompletableFuture<Map<String, Object>> response = new CompletableFuture<>();
+    awaitResult(
+        shard,
+        done -> {
+          getSource(shard).reportArchivedIndex(index, () -> response.complete(Map.of()));
+          done.accept(true);
+        });
+    return response
+        .completeOnTimeout(Map.of(), PROGRESS_RESPONSE_DELAY.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
   }
 
   private void sendEntries(AdminRequest request, OutputStream body) throws IOException {

@@ -226,6 +226,9 @@ public final class MerchantRoutes {
                     COMMAND_TIMEOUT.toNanos(),
                     onResult,
                     () -> LOG.warn("The system shard did not answer a merchant change")));
+    if (!command.hasCreate() || command.getCreate().getIsLastChunk()) {
+      new AdminArchiveBarrier(loop, shardClient).awaitShard(Topology.SYSTEM_SHARD);
+    }
     UpdateMerchant update = command.getUpdate();
     return switch (result.getRejection()) {
       case REJECTION_REASON_NONE -> result.getMerchantsList();

@@ -7,6 +7,7 @@ import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.ConfigurationChecks;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.gateway.admin.merchants.AdminArchiveBarrier;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi;
 import dev.lantern.gateway.admin.merchants.MerchantRoutes;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.Billing;
@@ -34,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The routes of fee plans and bank accounts, which the system shard holds. */
-record BillingRoutes(ShardCaller shards, MerchantDirectory directory) {
+record BillingRoutes(ShardCaller shards, AdminArchiveBarrier archive, MerchantDirectory directory) {
   private static final Logger LOG = LoggerFactory.getLogger(BillingRoutes.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -107,6 +108,7 @@ record BillingRoutes(ShardCaller shards, MerchantDirectory directory) {
       throw new AdminException(
           HttpURLConnection.HTTP_CONFLICT, "operation_id was used for a different request");
     }
+    archive.awaitShard(Topology.SYSTEM_SHARD);
     LOG.info(
         "Changed billing: merchantCount={} firstMerchant={} hasSettings={} client={}",
         merchants.size(),

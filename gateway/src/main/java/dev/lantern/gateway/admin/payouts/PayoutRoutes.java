@@ -7,6 +7,7 @@ import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationChecks;
 import dev.lantern.common.money.Currencies;
+import dev.lantern.gateway.admin.merchants.AdminArchiveBarrier;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi;
 import dev.lantern.gateway.admin.merchants.MerchantRoutes;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.AdjustmentRequest;
@@ -45,6 +46,7 @@ public final class PayoutRoutes {
 
   private final ShardCaller shards;
   private final MerchantDirectory directory;
+  private final AdminArchiveBarrier archive;
   private final BillingRoutes billing;
   private final PayoutCoordinator coordinator;
 
@@ -56,7 +58,8 @@ public final class PayoutRoutes {
       MerchantDirectory directory) {
     this.shards = new AdminShardCaller(loop, shardClient, configuration.paymentShardCount());
     this.directory = directory;
-    this.billing = new BillingRoutes(shards, directory);
+    this.archive = new AdminArchiveBarrier(loop, shardClient);
+    this.billing = new BillingRoutes(shards, archive, directory);
     this.coordinator = new PayoutCoordinator(shards, directory, configuration.sandbox());
   }
 
@@ -166,7 +169,10 @@ public final class PayoutRoutes {
 
   private PayoutStatus submitCommand(int merchant, PayoutCommand.Builder command) {
     int shard = PayoutKeys.getShard(merchant, shards.getShardCount());
-    return shards.startCall(shard, command.build(), PayoutStatus.getDefaultInstance()).get();
+    PayoutStatus status =
+        shards.startCall(shard, command.build(), PayoutStatus.getDefaultInstance()).get();
+    archive.awaitShard(shard);
+    return status;
   }
 
   private static PostingView describePosting(Operation operation, AdminRequest request) {
