@@ -98,6 +98,7 @@ public final class JsonCodec {
       case "disputes" -> result.addAllDisputeNotices(JsonDisputes.readNotices(json));
       case "time_ms" -> result.setAcquirerTimeMs(json.getLongValue());
       case "next_cursor" -> result.setNextCursor(json.getLongValue());
+      case "end_cursor" -> result.setEndCursor(json.getLongValue());
       case "has_more" -> result.setHasMore(json.getBooleanValue());
       case "totals" -> result.addAllTotals(JsonRows.readTotals(json));
       default -> {}
@@ -137,6 +138,7 @@ public final class JsonCodec {
       case LIST_TRANSACTIONS -> {
         json.writeNumberProperty("cursor", call.getListTransactions().getCursor());
         json.writeNumberProperty("limit", call.getListTransactions().getLimit());
+        JsonText.writeEndCursor(json, call.getListTransactions().getEndCursor());
       }
       case UPLOAD_BATCH_PART -> {
         json.writeNumberProperty("batch_id", call.getUploadBatchPart().getBatchId());
@@ -153,6 +155,7 @@ public final class JsonCodec {
         json.writeNumberProperty("batch_id", call.getListSettled().getBatchId());
         json.writeNumberProperty("cursor", call.getListSettled().getCursor());
         json.writeNumberProperty("limit", call.getListSettled().getLimit());
+        JsonText.writeEndCursor(json, call.getListSettled().getEndCursor());
       }
       case LIST_DISPUTES -> {
         json.writeNumberProperty("cursor", call.getListDisputes().getCursor());

@@ -86,6 +86,13 @@ public final class JsonText {
     }
   }
 
+  /** Writes the property {@code end_cursor}, unless {@code endCursor} is 0. */
+  public static void writeEndCursor(JsonGenerator json, long endCursor) {
+    if (endCursor != 0) {
+      json.writeNumberProperty("end_cursor", endCursor);
+    }
+  }
+
   private static void requireToken(JsonParser json, JsonToken expected) {
     if (json.currentToken() != expected) {
       throw new IllegalArgumentException(

@@ -150,7 +150,7 @@ final class BatchCoordinator {
                   if (inquiry.isClosed()) {
                     matchClosedBatch(progress.getState());
                   } else {
-                    matchFinalReport(progress.getBatchId(), ReportReader.ofSkippedBatch());
+                    matchFinalReport(progress.getBatchId(), ReportReader.ofSkippedBatch(session));
                   }
                 }));
   }

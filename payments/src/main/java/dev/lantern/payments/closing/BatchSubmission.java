@@ -139,6 +139,7 @@ final class BatchSubmission {
 
   private void runNextStep(BatchProgress progress) {
     deadlines.observeProgress(progress);
+    passes.startEarlyPassIfDue(progress);
     long openCount = progress.getBatchSum(BatchStatus::getOpenCount);
     boolean isUploaded = closeState != CloseState.OPEN || !uploads.isPending();
     if (deadlines.mustVoidOpenOperations() || deadlines.mustMoveCaptures()) {

@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Streams a closed batch from the shards to a terminal-capture acquirer, with a few parts in
+ * Streams a closed batch from the shards to a terminal-capture acquirer, with a window of parts in
  * memory. It continues after the parts of {@link EarlyUpload}.
  */
 final class BatchUpload {
@@ -100,7 +100,7 @@ final class BatchUpload {
           start.getNextSequence(),
           /* isEarly= */ false,
           (page, onHandled) -> parts.addPage(page, skippedBatches::hasSettled, onHandled),
-          () -> finishStream(onDone));
+          () -> parts.awaitParts(() -> finishStream(onDone)));
     }
 
     /**
@@ -156,13 +156,14 @@ final class BatchUpload {
     /** The first of these parts takes the remaining lines. */
     private void uploadLastParts(int count, Runnable onDone) {
       if (count > 0 && !sender.hasFailed()) {
-        parts.sendPart(() -> uploadLastParts(count - 1, onDone));
+        parts.startPart(() -> uploadLastParts(count - 1, onDone));
         return;
       }
-      UploadCheckpoint.Builder end = parts.createCheckpoint();
-      closeCall.setPartCount(closeCall.getPartCount() + end.getPartCount());
-      totals.addTotals(end.getTotalsList());
-      onDone.run();
+      parts.awaitParts(() -> {
+        closeCall.setPartCount(closeCall.getPartCount() + parts.createCheckpoint().getPartCount());
+        totals.addTotals(parts.getTotals());
+        onDone.run();
+      });
     }
   }
 }

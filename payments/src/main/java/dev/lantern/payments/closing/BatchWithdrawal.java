@@ -32,7 +32,12 @@ final class BatchWithdrawal {
   static void withdrawBatch(
       AcquirerSession session, BatchProgress progress, long batchId, Consumer<Result> onResult) {
     PartSender sender =
-        new PartSender(session, batchId, Set.of(), onDecision -> onDecision.accept(false));
+        new PartSender(
+            session,
+            batchId,
+            PartSender.MIN_WINDOW_SIZE,
+            Set.of(),
+            onDecision -> onDecision.accept(false));
     sender.sendEmptyPart(
         FENCE_PART_ID,
         status -> {

@@ -88,7 +88,13 @@ final class DifferenceSearch {
       AcquirerSession session, long batchId, Set<Long> transactionIds, Runnable onEnd) {
     DifferenceSearch search =
         new DifferenceSearch(
-            session, batchId, ReportReader.ofSkippedBatch(), List.of(), Set.of(), true, () -> {});
+            session,
+            batchId,
+            ReportReader.ofSkippedBatch(session),
+            List.of(),
+            Set.of(),
+            true,
+            () -> {});
     search.scanLedger(
         transactionIds.isEmpty() ? Set.of() : new TreeSet<>(search.shards.getShards()),
         line -> transactionIds.contains(line.getTransactionId()),

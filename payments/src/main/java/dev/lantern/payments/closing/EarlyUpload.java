@@ -28,6 +28,9 @@ final class EarlyUpload {
   /** Bounds the work that a takeover repeats, and the time for which one shard holds a scan. */
   private static final int PARTS_PER_CHECKPOINT = 20;
 
+  /** Carries about 30,000 lines a second at a round trip of 200 ms, beside the day's payments. */
+  private static final int MAX_WINDOW_SIZE = 16;
+
   private final AcquirerSession session;
   private final ShardRequests shards;
   private final AcquirerClock clock;
@@ -104,7 +107,11 @@ final class EarlyUpload {
       this.progress = progress;
       this.sender =
           new PartSender(
-              session, progress.getBatchId(), Set.of(), onDecision -> onDecision.accept(false));
+              session,
+              progress.getBatchId(),
+              MAX_WINDOW_SIZE,
+              Set.of(),
+              onDecision -> onDecision.accept(false));
     }
 
     private void uploadShard(int shard, Runnable onDone) {
@@ -141,39 +148,46 @@ final class EarlyUpload {
             start.getNextSequence(),
             /* isEarly= */ true,
             this::handlePage,
-            this::commitCheckpoint);
+            this::endTurn);
       }
 
       private void handlePage(BatchPage page, Runnable readNextPage) {
         if (page.getNextCursor() == 0) {
-          commitCheckpoint();
+          endTurn();
           return;
         }
         parts.addPage(page, _ -> false, () -> finishPage(page, readNextPage));
       }
 
       private void finishPage(BatchPage page, Runnable readNextPage) {
-        if (!sender.hasFailed() && !parts.hasUnsentLines()) {
+        if (!parts.hasUnsentLines()) {
           checkpoint = parts.createCheckpoint().setNextSequence(page.getNextCursor()).build();
         }
         boolean isTurnOver =
             checkpoint.getPartCount() - start.getPartCount() >= PARTS_PER_CHECKPOINT;
         hasPartsLeft |= isTurnOver;
         if (isTurnOver || sender.hasFailed()) {
-          commitCheckpoint();
+          endTurn();
         } else {
           readNextPage.run();
         }
       }
 
+      private void endTurn() {
+        parts.awaitParts(this::commitCheckpoint);
+      }
+
+      /** A checkpoint covers only accepted parts, so a failure discards the whole turn. */
       private void commitCheckpoint() {
-        if (checkpoint.equals(start)) {
+        if (sender.hasFailed() || checkpoint.getNextSequence() == start.getNextSequence()) {
           onDone.run();
           return;
         }
         shards.commitStep(
             shard,
-            BatchCommand.newBuilder().setBatchId(progress.getBatchId()).setRecordUpload(checkpoint),
+            BatchCommand.newBuilder()
+                .setBatchId(progress.getBatchId())
+                .setRecordUpload(checkpoint.toBuilder().addAllTotals(parts.getTotals())),
             onDone);
       }
     }

@@ -15,7 +15,7 @@ final class ListPasses {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long OVERDUE_PASS_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Pages of the list arrive at this rate, at a round trip of 200 ms. */
+  /** A list without ranges arrives at this rate, at a round trip of 200 ms. */
   private static final int LISTED_LINES_PER_MS = 10;
 
   /** What the last pass showed. Any state but NO_LIST can follow a pass, and UNREAD a reset. */
@@ -46,6 +46,7 @@ final class ListPasses {
   private PassState passState = PassState.IDLE;
   private int passCount;
   private boolean hasRefusedTotals;
+  private boolean hasStartedEarlyPass;
   private long nextOverduePassNanos;
 
   /** {@code onListedTotals} receives the totals of the list after each pass. */
@@ -75,9 +76,7 @@ final class ListPasses {
    */
   boolean followsClose(BatchProgress progress) {
     AcquirerProfile.Settlement contract = session.getProfile().settlement();
-    long lineCount = progress.getBatchSum(status -> status.getState().getDigest().getCount());
-    if (lineCount <= ReportReader.PAGE_SIZE
-        || lineCount / LISTED_LINES_PER_MS <= contract.drainMarginMs() / 10) {
+    if (!isLarge(progress)) {
       return false;
     }
     // A sale that the host lacks could offset a stray of its amount.
@@ -92,6 +91,29 @@ final class ListPasses {
             && progress.getBatchSum(
                     status -> status.getQueuedCaptureCount() - status.getAwaitedCaptureCount())
                 == 0);
+  }
+
+  private boolean isLarge(BatchProgress progress) {
+    long lineCount = progress.getBatchSum(status -> status.getState().getDigest().getCount());
+    return lineCount > ReportReader.PAGE_SIZE
+        && lineCount / LISTED_LINES_PER_MS > session.getProfile().settlement().drainMarginMs() / 10;
+  }
+
+  /**
+   * Uses a host's wait for late requests to void the strays of a large batch that needs its list
+   * before the close, so that the first pass that counts is usually clean.
+   */
+  void startEarlyPassIfDue(BatchProgress progress) {
+    if (!hasStartedEarlyPass
+        && passCount == 0
+        && schedule.isHostCapture()
+        && schedule.hasList()
+        && !session.getProfile().settlement().comparesTotals()
+        && !deadlines.isListComplete()
+        && isLarge(progress)) {
+      hasStartedEarlyPass = true;
+      Reconciliation.voidStraysEarly(session, progress, () -> passCount > 0);
+    }
   }
 
   boolean hasReadList() {
@@ -139,11 +161,15 @@ final class ListPasses {
       sweep.suspendPasses();
     }
     boolean isOverduePass = isContentFinal && deadlines.isOverdue();
+    boolean expectsDifferences = !isContentFinal || (hasRefusedTotals && !hasReadList());
     passState = PassState.AWAITED;
     watchPass(++passCount, session.getNowNanos() + schedule.getPassTimeoutNanos(), onWaitEnd);
     Reconciliation.voidStrays(
         session,
         progress,
+        expectsDifferences && isLarge(progress)
+            ? Reconciliation.Method.EVERY_LINE
+            : Reconciliation.Method.DIGESTS,
         voidsAllStrays,
         result -> {
           if (isOverduePass) {

@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * without the lines that it rejects alone. The match of the final report raises their exceptions.
  */
 final class PartSender {
+  static final int MIN_WINDOW_SIZE = 4;
+
   private static final Logger LOG = LoggerFactory.getLogger(PartSender.class);
   private static final int MAX_ATTEMPT_COUNT = 6;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -43,6 +45,7 @@ final class PartSender {
   private final long batchId;
   private final Set<Status> omittingStatuses;
   private final PostponementHandler postponementHandler;
+  private final CallWindow window;
   private final List<Long> omittedIds = new ArrayList<>();
   private boolean hasFailed;
 
@@ -50,8 +53,10 @@ final class PartSender {
   PartSender(
       AcquirerSession session,
       long batchId,
+      int maxWindowSize,
       Set<Status> omittingStatuses,
       PostponementHandler postponementHandler) {
+    this.window = new CallWindow(session::getNowNanos, MIN_WINDOW_SIZE, maxWindowSize);
     this.session = session;
     this.batchId = batchId;
     this.omittingStatuses = omittingStatuses;
@@ -68,8 +73,28 @@ final class PartSender {
     return List.copyOf(omittedIds);
   }
 
-  /** Reports the lines that the acquirer then holds under {@code partId}. */
-  void sendPart(
+  /**
+   * Sends a part when the window has room, and then runs {@code onStarted}. {@code onSent} receives
+   * the lines that the acquirer finally holds under {@code partId}.
+   */
+  void submitPart(
+      long partId,
+      List<AcquirerTransaction> lines,
+      Runnable onStarted,
+      Consumer<List<AcquirerTransaction>> onSent) {
+    window.submitCall(releaseSlot -> {
+      sendPart(
+          partId,
+          lines,
+          sentLines -> {
+            releaseSlot.run();
+            onSent.accept(sentLines);
+          });
+      onStarted.run();
+    });
+  }
+
+  private void sendPart(
       long partId, List<AcquirerTransaction> lines, Consumer<List<AcquirerTransaction>> onSent) {
     Consumer<Boolean> failUnlessAccepted =
         isAccepted -> {
@@ -183,7 +208,10 @@ final class PartSender {
           boolean isOtherFailure = hasOtherFailure || !omittingStatuses.contains(status);
           if (isAccepted(status)) {
             onResult.accept(status);
-          } else if (CallResults.isPostponed(status)) {
+            return;
+          }
+          window.recordFailure();
+          if (CallResults.isPostponed(status)) {
             repeatPostponedCall(
                 postponedCount,
                 () ->

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +37,14 @@ public final class Reconciliation {
 
   /** A listed transaction that the ledger does not confirm. */
   public record Difference(AcquirerTransaction transaction, Verdict verdict) {}
+
+  /** How a pass confirms the draining batch's own lines. */
+  enum Method {
+    /** Costs the shards nothing, but takes a second read of the list if a digest differs. */
+    DIGESTS,
+    /** Asks the shards about each line, in one read. */
+    EVERY_LINE
+  }
 
   /** Lines are collected over several pages, since a round of checks waits behind other scans. */
   private static final int MIN_CHECK_SIZE = 1_000;
@@ -90,12 +99,31 @@ public final class Reconciliation {
   static void voidStrays(
       AcquirerSession session,
       BatchProgress batch,
+      Method method,
       boolean isLastResort,
       Consumer<Result> onResult) {
     boolean skipsQueuedReferences = canSkipQueuedReferences(session) && !isLastResort;
     Reconciliation run = new Reconciliation(session, batch, skipsQueuedReferences);
     Runnable reportResult = () -> onResult.accept(new Result(run.strayCount, run.totals.toList()));
-    run.readList(run::addLine, () -> run.checkDifferingShards(reportResult));
+    run.readList(
+        line -> run.addLine(line, method),
+        method == Method.DIGESTS ? () -> run.checkDifferingShards(reportResult) : reportResult);
+  }
+
+  /**
+   * Voids the strays of a list that may be incomplete, until {@code isCanceled} holds. It shows
+   * nothing about the batch.
+   */
+  static void voidStraysEarly(
+      AcquirerSession session, BatchProgress batch, BooleanSupplier isCanceled) {
+    ReportReader.ofOpenTransactions(session)
+        .readPages(
+            (page, onHandled) -> {
+              if (!isCanceled.getAsBoolean()) {
+                voidListedStrays(session, batch, page, onHandled);
+              }
+            },
+            () -> {});
   }
 
   /** Has the shards commit a void of each of the listed {@code lines} that is a stray. */
@@ -127,11 +155,11 @@ public final class Reconciliation {
             () -> checkLines(onEnd));
   }
 
-  private void addLine(AcquirerTransaction line) {
+  private void addLine(AcquirerTransaction line, Method method) {
     if (line.getKind() != TransactionKind.TRANSACTION_KIND_AUTHORIZATION) {
       totals.addTransaction(line);
     }
-    if (isLeftToDigest(line)) {
+    if (method == Method.DIGESTS && isLeftToDigest(line)) {
       digests.addTransaction(line);
     } else {
       uncheckedLines.add(line);

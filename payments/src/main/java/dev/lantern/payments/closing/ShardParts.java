@@ -1,6 +1,7 @@
 package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.batch.RunningDigest;
 import dev.lantern.payments.batch.RunningTotals;
 import dev.lantern.payments.resolution.AcquirerSession;
@@ -25,6 +26,8 @@ final class ShardParts {
   private final RunningTotals totals = new RunningTotals();
   private final List<AcquirerTransaction> unsentLines = new ArrayList<>();
   private int partCount;
+  private int unfinishedPartCount;
+  private Runnable onAllPartsSent = () -> {};
 
   /** Continues after the parts of {@code start}. */
   ShardParts(AcquirerSession session, int shard, PartSender sender, UploadCheckpoint start) {
@@ -40,7 +43,7 @@ final class ShardParts {
     return partIndex * session.getShardCount() + shard;
   }
 
-  /** Sends a part if one is full. {@code hasSettled} tests the transaction ids to leave out. */
+  /** Starts a part if one is full. {@code hasSettled} tests the transaction ids to leave out. */
   void addPage(BatchPage page, LongPredicate hasSettled, Runnable onHandled) {
     for (AcquirerTransaction line : page.getItemsList()) {
       digest.addTransaction(line);
@@ -50,7 +53,7 @@ final class ShardParts {
       }
     }
     if (unsentLines.size() >= MIN_PART_SIZE) {
-      sendPart(onHandled);
+      startPart(onHandled);
     } else {
       onHandled.run();
     }
@@ -60,24 +63,41 @@ final class ShardParts {
     return !unsentLines.isEmpty();
   }
 
-  /** Sends the unsent lines as the next part, even if there are none. */
-  void sendPart(Runnable onSent) {
+  /** Submits the unsent lines as the next part, even if there are none. */
+  void startPart(Runnable onStarted) {
     List<AcquirerTransaction> lines = List.copyOf(unsentLines);
     unsentLines.clear();
-    sender.sendPart(
+    unfinishedPartCount++;
+    sender.submitPart(
         getPartId(session, shard, partCount++),
         lines,
+        onStarted,
         sentLines -> {
           sentLines.forEach(totals::addTransaction);
-          onSent.run();
+          if (--unfinishedPartCount == 0) {
+            Runnable task = onAllPartsSent;
+            onAllPartsSent = () -> {};
+            task.run();
+          }
         });
   }
 
-  /** Returns the digest of every added page, and the count and the totals of the sent parts. */
+  /** Runs {@code onSent} when every started part has been accepted or has failed. */
+  void awaitParts(Runnable onSent) {
+    if (unfinishedPartCount == 0) {
+      onSent.run();
+    } else {
+      onAllPartsSent = onSent;
+    }
+  }
+
+  /** Returns the totals of the sent parts. They are complete after {@link #awaitParts}. */
+  List<BatchTotal> getTotals() {
+    return totals.toList();
+  }
+
+  /** Returns the digest of every added page, and the count of the started parts, without totals. */
   UploadCheckpoint.Builder createCheckpoint() {
-    return UploadCheckpoint.newBuilder()
-        .setPartCount(partCount)
-        .setDigest(digest.toDigest())
-        .addAllTotals(totals.toList());
+    return UploadCheckpoint.newBuilder().setPartCount(partCount).setDigest(digest.toDigest());
   }
 }

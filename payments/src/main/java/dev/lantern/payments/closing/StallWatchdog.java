@@ -18,7 +18,7 @@ final class StallWatchdog {
   private final long batchId;
   private final Runnable onAbandoned;
   private long waitStartNanos;
-  private boolean isWaiting;
+  private int waitCount;
   private boolean isPolling;
   private boolean isReported;
   private boolean isAbandoned;
@@ -36,8 +36,9 @@ final class StallWatchdog {
     return isAbandoned;
   }
 
+  /** Waits can overlap. The timeout runs from the last time that one began or ended. */
   void beginWait() {
-    isWaiting = true;
+    waitCount++;
     waitStartNanos = session.getNowNanos();
     if (!isPolling) {
       isPolling = true;
@@ -47,7 +48,8 @@ final class StallWatchdog {
 
   /** Runs {@code nextStep}, unless the wait has been abandoned. */
   void endWait(Runnable nextStep) {
-    isWaiting = false;
+    waitCount--;
+    waitStartNanos = session.getNowNanos();
     if (!isAbandoned) {
       nextStep.run();
     }
@@ -58,12 +60,12 @@ final class StallWatchdog {
   }
 
   private boolean hasWaitedFor(long durationNanos) {
-    return isWaiting && session.getNowNanos() - waitStartNanos >= durationNanos;
+    return waitCount > 0 && session.getNowNanos() - waitStartNanos >= durationNanos;
   }
 
   /** An approval also applies to the later waits of the batch, and to a later coordinator. */
   private void checkApproval() {
-    if (!isWaiting) {
+    if (waitCount == 0) {
       isPolling = false;
     } else if (!hasWaitedFor(POLL_PERIOD_NANOS)) {
       scheduleCheck();
@@ -72,7 +74,7 @@ final class StallWatchdog {
           kind,
           batchId,
           isApproved -> {
-            if (isApproved && isWaiting) {
+            if (isApproved && waitCount > 0) {
               isAbandoned = true;
               onAbandoned.run();
             } else if (!isReported && hasWaitedFor(TIMEOUT_NANOS)) {
@@ -86,7 +88,7 @@ final class StallWatchdog {
 
   private void raiseException() {
     shards.readStatuses(progress -> {
-      if (isWaiting && progress.getBatchId() == batchId) {
+      if (waitCount > 0 && progress.getBatchId() == batchId) {
         isReported = true;
         shards.recordBatchException(kind, progress, this::scheduleCheck);
       } else {

@@ -76,7 +76,8 @@ final class StraySweep {
       return;
     }
     boolean isLastResort = clock.getNowMs() >= cutoffMs - schedule.getSubmissionTimeMs();
-    Reconciliation.voidStrays(session, progress, isLastResort, _ -> scheduleCheck());
+    Reconciliation.voidStrays(
+        session, progress, Reconciliation.Method.DIGESTS, isLastResort, _ -> scheduleCheck());
   }
 
   /** A normal close reconciles in the first half of the margin, and gets no concurrent pass. */

@@ -19,6 +19,9 @@ final class UploadAttempts {
 
   private static final int MAX_EMPTY_PART_COUNT = 64;
 
+  /** Carries about 300,000 lines a second at a round trip of 200 ms. */
+  private static final int MAX_WINDOW_SIZE = 128;
+
   /** PENDING or REPEATED to DONE, and from there to REPEATED after a mismatch of the totals. */
   private enum State {
     /** A host needs no upload. */
@@ -104,6 +107,7 @@ final class UploadAttempts {
         new PartSender(
             session,
             progress.getBatchId(),
+            MAX_WINDOW_SIZE,
             refusals.getOmittingStatuses(progress),
             onDecision ->
                 refusals.recordFailure(

@@ -6,6 +6,7 @@ import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
 import dev.lantern.payments.acquirer.proto.ListSettledCall;
 import dev.lantern.payments.acquirer.proto.ListTransactionsCall;
@@ -14,6 +15,7 @@ import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
 import dev.lantern.sandbox.acquirer.AcquirerEvent.Type;
 import dev.lantern.sandbox.acquirer.Row.Flag;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ final class BatchProcessor {
   private final RowStore store;
   private final DisputeProcessor disputes;
   private final Map<Long, ClosedBatch> closedBatches = new HashMap<>();
+  private final Map<Long, List<BatchTotal>> totalsByBatchId = new HashMap<>();
   private final Map<Long, Map<Long, UploadedPart>> uploadedParts = new HashMap<>();
   private int batchStartIndex = 1;
 
@@ -77,14 +80,16 @@ final class BatchProcessor {
     }
     AcquirerResult.Builder page = createResult(Status.OK);
     int endIndex = store.getEndIndex();
-    int index = Math.clamp(call.getCursor(), findFirstOpenIndex(endIndex), endIndex);
-    for (; index < endIndex && !isFull(page, call.getLimit()); index++) {
+    int boundIndex = getBoundIndex(call.getEndCursor(), endIndex);
+    int index =
+        (int) Math.min(Math.max(call.getCursor(), findFirstOpenIndex(endIndex)), boundIndex);
+    for (; index < boundIndex && !isFull(page, call.getLimit()); index++) {
       Row row = store.getRow(index);
       if (isOpen(row) && row.getVisibleAtMs() <= nowMs) {
         page.addTransactions(store.describeTransaction(row));
       }
     }
-    return page.setNextCursor(index).setHasMore(index < endIndex);
+    return page.setNextCursor(index).setHasMore(index < endIndex).setEndCursor(endIndex);
   }
 
   private AcquirerResult.Builder listSettled(ListSettledCall call) {
@@ -93,8 +98,9 @@ final class BatchProcessor {
       return createResult(Status.NOT_FOUND);
     }
     AcquirerResult.Builder page = createResult(Status.OK);
-    int index = Math.clamp(call.getCursor(), batch.startIndex(), batch.endIndex());
-    for (; index < batch.endIndex() && !isFull(page, call.getLimit()); index++) {
+    int boundIndex = getBoundIndex(call.getEndCursor(), batch.endIndex());
+    int index = (int) Math.min(Math.max(call.getCursor(), batch.startIndex()), boundIndex);
+    for (; index < boundIndex && !isFull(page, call.getLimit()); index++) {
       Row row = store.getRow(index);
       if (isSettlement(row)) {
         page.addTransactions(
@@ -104,7 +110,13 @@ final class BatchProcessor {
                 .setFee(row.getType() == Type.SETTLED ? model.computeFee(row.getAmount()) : 0));
       }
     }
-    return page.setNextCursor(index).setHasMore(index < batch.endIndex());
+    return page.setNextCursor(index)
+        .setHasMore(index < batch.endIndex())
+        .setEndCursor(batch.endIndex());
+  }
+
+  private static int getBoundIndex(long endCursor, int endIndex) {
+    return endCursor == 0 ? endIndex : Math.clamp(endCursor, 0, endIndex);
   }
 
   private AcquirerResult.Builder uploadPart(UploadBatchPartCall call) {
@@ -214,6 +226,11 @@ final class BatchProcessor {
     if (batch == null) {
       return createResult(Status.NOT_FOUND);
     }
+    return createResult(status)
+        .addAllTotals(totalsByBatchId.computeIfAbsent(batchId, _ -> computeTotals(batch)));
+  }
+
+  private List<BatchTotal> computeTotals(ClosedBatch batch) {
     Totals totals = new Totals();
     for (int index = batch.startIndex(); index < batch.endIndex(); index++) {
       Row row = store.getRow(index);
@@ -221,7 +238,7 @@ final class BatchProcessor {
         totals.addItem(row.getType() == Type.REFUND_SETTLED, row.getAmount(), row.getCurrency());
       }
     }
-    return createResult(status).addAllTotals(totals.toList());
+    return totals.toList();
   }
 
   private void registerBatch(Row closingRow) {

@@ -30,6 +30,7 @@ final class JsonProtocol {
   private int partCount;
   private boolean ignoresTotals;
   private long cursor;
+  private long endCursor;
   private int limit;
   private List<AcquirerTransaction> items = List.of();
   private List<BatchTotal> totals = List.of();
@@ -80,6 +81,7 @@ final class JsonProtocol {
       if (result.getNextCursor() != 0) {
         json.writeNumberProperty("next_cursor", result.getNextCursor());
         json.writeBooleanProperty("has_more", result.getHasMore());
+        JsonText.writeEndCursor(json, result.getEndCursor());
       }
       JsonRows.writeTransactions(json, result.getTransactionsList());
       JsonRows.writeTotals(json, result.getTotalsList());
@@ -114,6 +116,7 @@ final class JsonProtocol {
       case "part_count" -> partCount = json.getIntValue();
       case "ignore_totals" -> ignoresTotals = json.getBooleanValue();
       case "cursor" -> cursor = json.getLongValue();
+      case "end_cursor" -> endCursor = json.getLongValue();
       case "limit" -> limit = json.getIntValue();
       case "transactions" -> items = JsonRows.readTransactions(json);
       case "totals" -> totals = JsonRows.readTotals(json);
@@ -142,7 +145,11 @@ final class JsonProtocol {
               .setRemainingAmount(remainingAmount)
               .setOperation(operation)
               .setTransactionId(transactionId);
-      case LIST_TRANSACTIONS -> call.getListTransactionsBuilder().setCursor(cursor).setLimit(limit);
+      case LIST_TRANSACTIONS ->
+          call.getListTransactionsBuilder()
+              .setCursor(cursor)
+              .setEndCursor(endCursor)
+              .setLimit(limit);
       case UPLOAD_BATCH_PART ->
           call.getUploadBatchPartBuilder().setBatchId(batchId).setPartId(partId).addAllItems(items);
       case CLOSE_BATCH ->
@@ -153,7 +160,11 @@ final class JsonProtocol {
               .addAllTotals(totals);
       case INQUIRE_BATCH -> call.getInquireBatchBuilder().setBatchId(batchId);
       case LIST_SETTLED ->
-          call.getListSettledBuilder().setBatchId(batchId).setCursor(cursor).setLimit(limit);
+          call.getListSettledBuilder()
+              .setBatchId(batchId)
+              .setCursor(cursor)
+              .setEndCursor(endCursor)
+              .setLimit(limit);
       case LIST_DISPUTES -> call.getListDisputesBuilder().setCursor(cursor).setLimit(limit);
       case KIND_NOT_SET -> throw new IllegalArgumentException("The request has no known kind");
     }

@@ -66,6 +66,7 @@ final class ModelBatches {
       case LIST_TRANSACTIONS ->
           listPage(
               call.getListTransactions().getCursor(),
+              call.getListTransactions().getEndCursor(),
               t -> t.isLive() && t.batchId == 0 && t.visibleAtMs <= nowMs);
       case UPLOAD_BATCH_PART -> uploadPart(call.getUploadBatchPart());
       case CLOSE_BATCH -> closeBatch(call.getCloseBatch(), nowMs);
@@ -75,7 +76,10 @@ final class ModelBatches {
         long batchId = call.getListSettled().getBatchId();
         boolean isEmpty = refusals.takeEmptyPage();
         yield totalsByClosedBatch.containsKey(batchId)
-            ? listPage(call.getListSettled().getCursor(), t -> !isEmpty && t.batchId == batchId)
+            ? listPage(
+                call.getListSettled().getCursor(),
+                call.getListSettled().getEndCursor(),
+                t -> !isEmpty && t.batchId == batchId)
             : createResult(Status.NOT_FOUND);
       }
       default -> throw new IllegalArgumentException("kind=" + call.getKindCase());
@@ -106,13 +110,16 @@ final class ModelBatches {
     }
   }
 
-  private AcquirerResult.Builder listPage(long cursor, Predicate<ModelTransaction> filter) {
-    int end = (int) Math.min(cursor + PAGE_SIZE, transactions.size());
+  private AcquirerResult.Builder listPage(
+      long cursor, long endCursor, Predicate<ModelTransaction> filter) {
+    long bound = endCursor == 0 || refusals.ignoresEndCursors() ? Long.MAX_VALUE : endCursor;
+    int end = (int) Math.min(Math.min(cursor + PAGE_SIZE, bound), transactions.size());
     List<ModelTransaction> page = transactions.subList((int) cursor, end);
     return createResult(Status.OK)
         .addAllTransactions(
             page.stream().filter(filter).map(ModelTransaction::toReportItem).toList())
         .setNextCursor(end)
+        .setEndCursor(transactions.size())
         .setHasMore(end < transactions.size());
   }
 

@@ -19,6 +19,7 @@ public final class ModelRefusals {
   private final Set<Long> ignoredIds = new HashSet<>();
   private final Map<KindCase, Status> forcedStatuses = new EnumMap<>(KindCase.class);
   private int emptyPageCount;
+  private boolean ignoresEndCursors;
 
   /** Answers every close of {@code batchId} with a mismatch, even one with equal totals. */
   public void refuseBatch(long batchId) {
@@ -51,6 +52,16 @@ public final class ModelRefusals {
   /** Makes the next {@code count} pages of final reports empty. */
   public void emptyReportPages(int count) {
     emptyPageCount = count;
+  }
+
+  /** Lets pages overrun the end of their range, until the action runs. */
+  public Runnable ignoreEndCursors() {
+    ignoresEndCursors = true;
+    return () -> ignoresEndCursors = false;
+  }
+
+  boolean ignoresEndCursors() {
+    return ignoresEndCursors;
   }
 
   boolean takeEmptyPage() {
