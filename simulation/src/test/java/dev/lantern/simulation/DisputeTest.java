@@ -36,15 +36,18 @@ import dev.lantern.payments.settlement.proto.RecordDisputes;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
 import dev.lantern.simulation.machine.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disputes from the acquirer's report, judged by the merchant's balance and the ledger's audit. */
@@ -87,6 +90,32 @@ class DisputeTest {
                 3L,
                 DISPUTE_FUNDS_REINSTATED,
                 2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void debitsAgainOnceIfAWonDisputeIsLost(boolean isInOnePage) {
+    Operation sale = createSettledSales(1).getFirst();
+    DisputeNotice won = createNotice(sale, 60, DISPUTE_STATUS_WON);
+    DisputeNotice lost = createNotice(sale, 60, DISPUTE_STATUS_LOST);
+    fixture.acquirer.reportDispute(won);
+    fixture.runFor(isInOnePage ? Duration.ZERO : READ_TIME);
+    fixture.acquirer.reportDispute(lost);
+    fixture.runFor(READ_TIME);
+    assertAvailable(sale.getAmount() - 60);
+
+    // A restore of another shard repeats the report from its start, in pages of any size.
+    recordDisputes(sale, 1, won);
+    recordDisputes(sale, 2, won, lost);
+    assertAvailable(sale.getAmount() - 60);
+    fixture.acquirer.reportDispute(won);
+    fixture.runFor(READ_TIME);
+    recordDisputes(sale, 3, won, lost, won);
+
+    assertAvailable(sale.getAmount());
+    assertThat(readEventTypes())
+        .containsEntry(DISPUTE_FUNDS_WITHDRAWN, 2L)
+        .containsEntry(DISPUTE_FUNDS_REINSTATED, 2L);
   }
 
   @ParameterizedTest
@@ -155,20 +184,38 @@ class DisputeTest {
     fixture.acquirer.setMode(ModelAcquirer.Mode.DOWN);
     assertThat(submitRefund(sale, 0)).isInstanceOf(SubmissionResult.Pending.class);
 
-    RecordDisputes.Builder report =
-        RecordDisputes.newBuilder()
-            .setAcquirer(sale.getAcquirer())
-            .addNotices(createNotice(sale, 60, DISPUTE_STATUS_NEEDS_RESPONSE));
-    fixture.callShard(
-        References.getShard(sale.getReference()),
-        SettlementCommand.newBuilder().setRecordDisputes(report).build(),
-        Empty.getDefaultInstance());
+    recordDisputes(sale, 0, createNotice(sale, 60, DISPUTE_STATUS_NEEDS_RESPONSE));
     fixture.acquirer.setMode(ModelAcquirer.Mode.NORMAL);
     fixture.runFor(READ_TIME);
 
     assertThat(fixture.readOutcomes())
         .containsExactlyInAnyOrder(Outcome.APPROVED, Outcome.DECLINED);
     assertThat(fixture.getSentCalls(KindCase.REFUND)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REJECTION", "SERVER_ERROR"})
+  void sendsARefundInFlightNoFurtherTimeAfterTheDispute(CallFault.Effect effect) {
+    List<Operation> sales = createSettledSales(8);
+    Runnable repair =
+        fixture.acquirer.addCallFault(new CallFault(effect, Set.of(KindCase.REFUND), 1, true));
+    fixture.acquirer.setMode(ModelAcquirer.Mode.DROP_RESPONSES);
+    sales.forEach(sale -> fixture.submitOperation(createRefundRequest(sale, 0)));
+    fixture.runFor(Duration.ofSeconds(1));
+    assertThat(fixture.getSentCalls(KindCase.REFUND)).hasSize(sales.size());
+
+    sales.forEach(
+        sale -> recordDisputes(sale, 0, createNotice(sale, 60, DISPUTE_STATUS_NEEDS_RESPONSE)));
+    repair.run();
+    fixture.acquirer.setMode(ModelAcquirer.Mode.NORMAL);
+    fixture.waitUntilResolved(Duration.ofMinutes(5));
+    fixture.runFor(READ_TIME);
+
+    assertThat(fixture.getSentCalls(KindCase.REFUND)).hasSize(sales.size());
+    assertThat(fixture.readOutcomes()).contains(Outcome.DECLINED).doesNotContain(Outcome.PENDING);
+    fixture.closeBatch();
+    fixture.checkSettlement();
+    assertAvailable(sumSettledAmounts(fixture) - 60L * sales.size());
   }
 
   @Test
@@ -236,6 +283,19 @@ class DisputeTest {
     fixture.closeBatch();
     fixture.runFor(Duration.ofSeconds(1));
     return findApprovals(fixture, OperationKind.SALE);
+  }
+
+  /** Commits a page that starts at the report's first notice. */
+  private void recordDisputes(Operation sale, long nextCursor, DisputeNotice... notices) {
+    RecordDisputes.Builder page =
+        RecordDisputes.newBuilder()
+            .setAcquirer(sale.getAcquirer())
+            .setNextCursor(nextCursor)
+            .addAllNotices(List.of(notices));
+    fixture.callShard(
+        References.getShard(sale.getReference()),
+        SettlementCommand.newBuilder().setRecordDisputes(page).build(),
+        Empty.getDefaultInstance());
   }
 
   private SubmissionResult submitRefund(Operation sale, long amount) {

@@ -168,6 +168,7 @@ class SaleCaptureTest {
     fixture.closeBatch();
 
     assertThat(listOpenKinds(fixture)).containsExactly(ExceptionKind.MISSING_FROM_REPORT);
+    assertThat(readBalance(fixture).getAvailable()).isZero();
     assertThat(fixture.readOutcomes()).containsExactly(Outcome.APPROVED);
   }
 

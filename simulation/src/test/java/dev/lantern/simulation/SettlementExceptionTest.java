@@ -143,7 +143,7 @@ class SettlementExceptionTest {
     assertThat(isSettled(fixture, omitted)).isFalse();
 
     assertThat(resolveException(fixture, missing, Action.ADOPT))
-        .contains("allows actions=[resubmit]");
+        .contains("allows actions=[resubmit, mark_approved, mark_failed]");
     assertThat(resolveException(fixture, missing, Action.RESUBMIT)).isEmpty();
     assertThat(resolveException(fixture, missing, Action.RESUBMIT)).isEmpty();
 

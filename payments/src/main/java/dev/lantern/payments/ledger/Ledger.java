@@ -137,7 +137,7 @@ public final class Ledger implements SettlementPostings {
             .setFirstUncoveredAtMs(
                 openBatches.values().stream()
                     .mapToLong(batch -> batch.image().getFirstPostedAtMs())
-                    .reduce(timeMs, Math::min))
+                    .reduce(cuts.findFirstWithheldAtMs(timeMs), Math::min))
             .setLastCoveredAtMs(lastSettledAtMs == 0 ? timeMs : lastSettledAtMs)
             .build());
   }
@@ -204,22 +204,38 @@ public final class Ledger implements SettlementPostings {
         .setFirstPostedAtMs(Math.min(image.getFirstPostedAtMs(), owner.getCreatedAtMs()));
     // The previous batch moves the amount to cash, although the acquirer did not pay it.
     batch.book().postTransfer(Account.RECEIVABLE, Account.CASH, signedAmount);
-    if (owner.getMerchant() == 0) {
-      return;
-    }
-    FundsSource previous =
-        new FundsSource(
-            target.currency(), target.acquirer(), cuts.getFundsBatchId(owner, previousBatchId));
-    if (cuts.coversSource(previous)
-        && Operations.getDecidedAtMs(owner) <= cuts.getLastCut().getTimeMs()) {
-      return;
-    }
     long netAmount = signedAmount - BalanceChanges.computeFee(owner);
-    addFunds(owner.getMerchant(), getUncoveredSourceId(previous), -netAmount);
-    addFunds(owner.getMerchant(), batch.sourceId(), netAmount);
-    if (timeMs != 0) {
-      cuts.putFundsBatchId(owner, target.batchId());
+    if (owner.getMerchant() != 0) {
+      moveFunds(owner, netAmount, previousBatchId, target);
     }
+  }
+
+  @Override
+  public boolean withholdFunds(Operation approval, long batchId) {
+    return !isWithheld(approval)
+        && moveFunds(
+            approval,
+            BalanceChanges.computeNetAmount(approval),
+            batchId,
+            getSource(approval, PayoutCuts.WITHHELD_BATCH_ID));
+  }
+
+  @Override
+  public boolean releaseFunds(Operation approval) {
+    if (!isWithheld(approval)) {
+      return false;
+    }
+    moveFunds(
+        approval,
+        BalanceChanges.computeNetAmount(approval),
+        PayoutCuts.WITHHELD_BATCH_ID,
+        cuts.getOpenSource(approval.getCurrency()));
+    lastSettledAtMs = timeMs;
+    return true;
+  }
+
+  public boolean isWithheld(Operation approval) {
+    return cuts.getFundsBatchId(approval, 0) == PayoutCuts.WITHHELD_BATCH_ID;
   }
 
   @Override
@@ -234,9 +250,8 @@ public final class Ledger implements SettlementPostings {
 
   /** Returns when the funds of the settled {@code approval} became available, or 0 if unknown. */
   public long readSettlementTimeMs(Operation approval) {
-    long batchId = cuts.getFundsBatchId(approval, approval.getBatchId());
-    return LedgerKeys.readNumber(
-        storage, LedgerKeys.SETTLEMENT_TIME.createKey(approval.getAcquirer(), batchId, 0));
+    return cuts.readSettlementTimeMs(
+        approval, cuts.getFundsBatchId(approval, approval.getBatchId()));
   }
 
   /**
@@ -298,8 +313,36 @@ public final class Ledger implements SettlementPostings {
   }
 
   private static FundsSource getSource(Operation operation) {
-    return new FundsSource(
-        operation.getCurrency(), operation.getAcquirer(), operation.getBatchId());
+    return getSource(operation, operation.getBatchId());
+  }
+
+  private static FundsSource getSource(Operation operation, long batchId) {
+    return new FundsSource(operation.getCurrency(), operation.getAcquirer(), batchId);
+  }
+
+  /**
+   * Moves the funds of {@code approval}, which are in {@code defaultBatchId} unless they have moved
+   * before. Returns false, and moves nothing, if a payout run has covered them.
+   */
+  private boolean moveFunds(
+      Operation approval, long netAmount, long defaultBatchId, FundsSource target) {
+    long batchId = cuts.getFundsBatchId(approval, defaultBatchId);
+    if (cuts.coversFunds(cuts.getLastCut(), approval, batchId)
+        && Operations.getDecidedAtMs(approval) <= cuts.getLastCut().getTimeMs()) {
+      return false;
+    }
+    FundsSource previous =
+        batchId == PayoutCuts.RELEASED_BATCH_ID
+            ? cuts.getOpenSource(approval.getCurrency())
+            : getSource(approval, batchId);
+    addFunds(approval.getMerchant(), getUncoveredSourceId(previous), -netAmount);
+    addFunds(approval.getMerchant(), accounts.getSourceId(target), netAmount);
+    if (target.isAvailable()) {
+      cuts.recordRelease(approval, timeMs);
+    } else if (timeMs != 0) {
+      cuts.putFundsBatchId(approval, target.batchId());
+    }
+    return true;
   }
 
   private boolean isSettled(FundsSource source) {

@@ -8,9 +8,9 @@ import java.nio.charset.StandardCharsets;
 public enum LedgerKeys {
   /** A BookSnapshot, by the start of an hour. */
   BOOK_SNAPSHOT(1),
-  /** The time at which a batch settled, by acquirer and batch id. */
+  /** When funds became available, by acquirer, batch id and, for released funds, reference. */
   SETTLEMENT_TIME(2),
-  /** The batch that holds a resubmitted approval's funds, by its reference. */
+  /** The batch that holds a resubmitted or withheld approval's funds, by its reference. */
   RESUBMISSION(3),
   /** A PayoutCut, by run id. */
   PAYOUT_CUT(4),
@@ -21,7 +21,9 @@ public enum LedgerKeys {
   /** An adjustment's reference, by the operator's key and merchant number. */
   ADJUSTMENT(7),
   /** The id of the last recovery whose lost payouts were entered again, under 0. */
-  REVIEWED_RECOVERY(8);
+  REVIEWED_RECOVERY(8),
+  /** The creation time of an approval whose funds are withheld, by that time and its reference. */
+  WITHHELD_APPROVAL(9);
 
   private static final byte PREFIX = 54;
 

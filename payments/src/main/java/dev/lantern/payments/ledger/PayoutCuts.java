@@ -6,6 +6,9 @@ import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.PayoutCut;
 import dev.lantern.replication.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One shard's cuts (S9). A cut fixes which postings a run covers, so each merchant's covered total
@@ -14,6 +17,12 @@ import dev.lantern.replication.storage.ShardStorage;
  * <p>The batch id of an available {@link FundsSource} is the id of the last run before its funds.
  */
 public final class PayoutCuts {
+  /** Holds the funds that an acquirer has not paid. It never settles. */
+  static final long WITHHELD_BATCH_ID = Long.MAX_VALUE;
+
+  /** Stands for funds that were withheld, and became available at a time of their own. */
+  static final long RELEASED_BATCH_ID = Long.MAX_VALUE - 1;
+
   private final ShardStorage storage;
   private PayoutCut lastCut = PayoutCut.getDefaultInstance();
 
@@ -59,8 +68,41 @@ public final class PayoutCuts {
   public boolean coversOperation(PayoutCut cut, Operation posted) {
     return Operations.getDecidedAtMs(posted) <= cut.getTimeMs()
         && (posted.hasPosting()
-            || coversBatch(
-                cut, posted.getAcquirer(), getFundsBatchId(posted, posted.getBatchId())));
+            || coversFunds(cut, posted, getFundsBatchId(posted, posted.getBatchId())));
+  }
+
+  /** Returns the references of the approvals whose funds are withheld. */
+  public List<Long> listWithheldReferences() {
+    List<Long> references = new ArrayList<>();
+    scanWithheldApprovals(key -> references.add(LedgerKeys.getSecondNumber(key)));
+    return references;
+  }
+
+  /** Returns the creation time of the oldest approval whose funds are withheld, or the default. */
+  long findFirstWithheldAtMs(long defaultMs) {
+    long[] timeMs = {defaultMs};
+    scanWithheldApprovals(key -> {
+      timeMs[0] = LedgerKeys.readNumber(storage, key);
+      return false;
+    });
+    return timeMs[0];
+  }
+
+  /** Returns whether {@code cut} covers the funds that {@code approval} has in {@code batchId}. */
+  boolean coversFunds(PayoutCut cut, Operation approval, long batchId) {
+    return batchId == RELEASED_BATCH_ID
+        ? readSettlementTimeMs(approval, batchId) <= cut.getTimeMs()
+        : coversBatch(cut, approval.getAcquirer(), batchId);
+  }
+
+  /** Returns when the funds that {@code approval} has in {@code batchId} became available, or 0. */
+  long readSettlementTimeMs(Operation approval, long batchId) {
+    return LedgerKeys.readNumber(storage, createSettlementTimeKey(approval, batchId));
+  }
+
+  void recordRelease(Operation approval, long timeMs) {
+    putFundsBatchId(approval, RELEASED_BATCH_ID);
+    LedgerKeys.writeNumber(storage, createSettlementTimeKey(approval, RELEASED_BATCH_ID), timeMs);
   }
 
   void putCut(PayoutCut cut) {
@@ -87,7 +129,7 @@ public final class PayoutCuts {
     return new FundsSource(source.currency(), "", getLastRunId() - (coversSource(source) ? 1 : 0));
   }
 
-  /** Returns the batch to which a resubmission last moved the funds, or {@code defaultBatchId}. */
+  /** Returns the batch to which the funds were last moved, or {@code defaultBatchId}. */
   long getFundsBatchId(Operation approval, long defaultBatchId) {
     long batchId =
         LedgerKeys.readNumber(storage, LedgerKeys.RESUBMISSION.createKey(approval.getReference()));
@@ -95,8 +137,32 @@ public final class PayoutCuts {
   }
 
   void putFundsBatchId(Operation approval, long batchId) {
+    byte[] withheldKey =
+        LedgerKeys.WITHHELD_APPROVAL.createKey(
+            "", approval.getCreatedAtMs(), approval.getReference());
+    if (batchId == WITHHELD_BATCH_ID) {
+      LedgerKeys.writeNumber(storage, withheldKey, approval.getCreatedAtMs());
+    } else if (getFundsBatchId(approval, 0) == WITHHELD_BATCH_ID) {
+      storage.deleteEntry(withheldKey);
+    }
     LedgerKeys.writeNumber(
         storage, LedgerKeys.RESUBMISSION.createKey(approval.getReference()), batchId);
+  }
+
+  /** Passes their keys to {@code visitor}, oldest first, while it returns true. */
+  private void scanWithheldApprovals(Predicate<byte[]> visitor) {
+    storage.scanEntries(
+        LedgerKeys.WITHHELD_APPROVAL.createKey(0),
+        LedgerKeys.WITHHELD_APPROVAL.createKey(Long.MAX_VALUE),
+        false,
+        (key, _) -> visitor.test(key));
+  }
+
+  private static byte[] createSettlementTimeKey(Operation approval, long batchId) {
+    return LedgerKeys.SETTLEMENT_TIME.createKey(
+        approval.getAcquirer(),
+        batchId,
+        batchId == RELEASED_BATCH_ID ? approval.getReference() : 0);
   }
 
   private static boolean coversBatch(PayoutCut cut, String acquirer, long batchId) {

@@ -24,6 +24,15 @@ public interface SettlementPostings {
   void postResubmission(
       Operation owner, long signedAmount, long previousBatchId, FundsSource target);
 
+  /**
+   * Keeps the funds of {@code approval}, a line of {@code batchId}, pending until they are released
+   * or resubmitted. Returns false if they are withheld already, or a payout run has covered them.
+   */
+  boolean withholdFunds(Operation approval, long batchId);
+
+  /** Makes the withheld funds of {@code approval} available. Returns false if it has none. */
+  boolean releaseFunds(Operation approval);
+
   /** Posts a fee that the acquirer withheld. Any one shard may post it, once. */
   void postFee(String acquirer, String currency, long amount);
 }

@@ -1,5 +1,6 @@
 package dev.lantern.payments.operation;
 
+import dev.lantern.payments.acquirer.proto.DisputeNotice;
 import dev.lantern.payments.acquirer.proto.DisputeStatus;
 import dev.lantern.payments.proto.Dispute;
 import dev.lantern.payments.proto.Operation;
@@ -38,7 +39,22 @@ public final class Disputes {
   }
 
   public static boolean isClosed(Dispute dispute) {
-    return isWon(dispute) || dispute.getNotice().getStatus() == DisputeStatus.DISPUTE_STATUS_LOST;
+    return isClosing(dispute.getNotice());
+  }
+
+  public static boolean isClosing(DisputeNotice notice) {
+    return notice.getStatusValue() >= DisputeStatus.DISPUTE_STATUS_LOST_VALUE;
+  }
+
+  /**
+   * Returns whether {@code notice} changes the status of {@code current}. A page can repeat earlier
+   * notices, so one that {@code isSuperseded} within its page changes no closed dispute.
+   */
+  public static boolean changesStatus(
+      DisputeNotice current, DisputeNotice notice, boolean isSuperseded) {
+    return isClosing(current) && isClosing(notice)
+        ? !isSuperseded && notice.getStatus() != current.getStatus()
+        : notice.getStatusValue() > current.getStatusValue();
   }
 
   /** Returns the captured amount that neither a refund nor a dispute has returned; at least 0. */

@@ -212,6 +212,11 @@ public final class ShardSettlement implements SettlementState {
   }
 
   @Override
+  public void withholdEarlierFunds() {
+    tables.getExceptions().withholdEarlierFunds();
+  }
+
+  @Override
   public Optional<SettlementException> findException(ExceptionKey key) {
     return Optional.ofNullable(tables.getExceptions().findException(key));
   }

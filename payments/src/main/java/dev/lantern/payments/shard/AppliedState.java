@@ -17,6 +17,7 @@ import dev.lantern.payments.proto.Deferral;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.Posting;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.ShardImage;
 import dev.lantern.payments.resolution.proto.VoidEntry;
@@ -273,8 +274,13 @@ final class AppliedState implements ShardState {
   }
 
   @Override
-  public boolean recordDispute(String acquirer, DisputeNotice notice) {
-    return new DisputeTransitions(this).applyNotice(acquirer, notice);
+  public boolean recordDispute(String acquirer, DisputeNotice notice, boolean isSuperseded) {
+    return new DisputeTransitions(this).applyNotice(acquirer, notice, isSuperseded);
+  }
+
+  @Override
+  public void createPosting(int merchant, String currency, Posting.Builder posting) {
+    new PayoutTransitions(this).createPosting(merchant, currency, posting);
   }
 
   @Override

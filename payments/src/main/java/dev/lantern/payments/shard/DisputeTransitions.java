@@ -16,14 +16,15 @@ import dev.lantern.payments.proto.PaymentState;
 
 /**
  * Applies an acquirer's notices to a payment's disputes. The payment's state holds each dispute's
- * id and status, and a status only rises, so a repeated or outdated notice has no effect.
+ * id and status, and a status only rises, so a repeated notice has no effect. The loss of a won
+ * dispute is booked as a second dispute with the same id.
  */
 record DisputeTransitions(AppliedState state) {
   /** Bounds the size of a payment's state. */
   private static final int MAX_DISPUTE_COUNT = 20;
 
   /** See {@link ShardState#recordDispute}. */
-  boolean applyNotice(String acquirer, DisputeNotice notice) {
+  boolean applyNotice(String acquirer, DisputeNotice notice, boolean isSuperseded) {
     Operation payment = state.findOperation(notice.getCharge().getReference());
     if (payment == null
         || !Operations.isPayment(payment.getKind())
@@ -35,7 +36,16 @@ record DisputeTransitions(AppliedState state) {
         paymentState.getDisputesList().stream()
             .map(dispute -> dispute.getNotice().getId())
             .toList()
-            .indexOf(notice.getId());
+            .lastIndexOf(notice.getId());
+    if (index >= 0) {
+      Dispute current = paymentState.getDisputes(index);
+      if (!Disputes.changesStatus(current.getNotice(), notice, isSuperseded)) {
+        return true;
+      }
+      if (Disputes.isWon(current)) {
+        index = -1;
+      }
+    }
     if (index < 0) {
       if (!canOpenDispute(payment, paymentState, notice.getCharge())) {
         return false;
@@ -61,6 +71,20 @@ record DisputeTransitions(AppliedState state) {
       storeChange(payment, index, dispute);
     }
     return true;
+  }
+
+  /**
+   * Returns whether the pending {@code refund} would return more than the disputes have left of its
+   * payment. A lost history may have paid one that precedes a gap, so that never counts.
+   */
+  boolean isExcessRefund(Operation refund) {
+    PaymentState current =
+        state
+            .getLifecycle()
+            .getState(state.getOperations().getOperation(refund.getPaymentReference()));
+    return current.getDisputesCount() > 0
+        && current.getRefundingAmount() > Disputes.getRefundableAmount(current)
+        && !state.getSettlement().precedesGap(refund.getReference());
   }
 
   /** The dispute of a duplicate has the payment's reference, but another transaction id. */
@@ -110,17 +134,15 @@ record DisputeTransitions(AppliedState state) {
 
   /**
    * Declines the deferred refunds that no longer fit, newest first. One that the acquirer may have
-   * paid, also for a lost history, stays pending.
+   * paid stays pending, and is declined in place of its next attempt.
    */
   private void declineExcessRefunds(Operation payment) {
     for (long reference :
         state.getLifecycle().getState(payment).getRefundReferencesList().reversed()) {
-      PaymentState current = state.getLifecycle().getState(payment);
-      if (current.getRefundingAmount() > Disputes.getRefundableAmount(current)
-          && state.getDeferredOperations().findOperation(reference) instanceof Operation refund
+      if (state.getDeferredOperations().findOperation(reference) instanceof Operation refund
           && refund.getDeferral().getOpenReference() == 0
           && refund.getDeferral().getVoidedCount() == 0
-          && !state.getSettlement().precedesGap(reference)) {
+          && isExcessRefund(refund)) {
         state.declineRefund(refund);
       }
     }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which records of one segment outlive it. A payment's <em>family</em> is its
@@ -47,7 +48,10 @@ final class ExpiryPlanner {
     this.endSequence = segment.getEndSequence();
     this.cutoffMs = cutoffMs;
     this.unresolvedReferences =
-        state.streamUnresolvedReferences().boxed().collect(Collectors.toSet());
+        Stream.concat(
+                state.streamUnresolvedReferences().boxed(),
+                state.getLedger().getCuts().listWithheldReferences().stream())
+            .collect(Collectors.toSet());
   }
 
   /** Returns whether the segment has a record that is too recent, or that has not settled. */

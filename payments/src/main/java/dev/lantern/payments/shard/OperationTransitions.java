@@ -7,6 +7,7 @@ import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Decision;
+import dev.lantern.payments.proto.DecisionSource;
 import dev.lantern.payments.proto.Deferral;
 import dev.lantern.payments.proto.IntentCommand;
 import dev.lantern.payments.proto.Listing;
@@ -69,6 +70,14 @@ final class OperationTransitions {
     Operation intent = createIntent(request, command.getKeySlot());
     if (intent.hasRevision()) {
       operations.indexKey(command.getRevisionSlot(), intent.getReference());
+    }
+    // A further attempt proves that no earlier one was paid (P8).
+    if (intent.getKind() == OperationKind.REFUND
+        && Attempts.hasParent(intent)
+        && new DisputeTransitions(state)
+            .isExcessRefund(operations.getOperation(intent.getParentReference()))) {
+      Decision decision = Decision.newBuilder().setSource(DecisionSource.RESOLUTION).build();
+      return state.getAttemptOutcomes().applyOutcome(intent, Outcome.DECLINED, decision, false);
     }
     return intent;
   }

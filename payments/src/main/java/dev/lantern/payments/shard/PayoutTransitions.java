@@ -64,6 +64,12 @@ record PayoutTransitions(AppliedState state) {
 
   private void addCut(PayoutRun run) {
     if (run.getId() == state.getLedger().getCuts().getLastRunId() + 1) {
+      // An external run books what the operator has paid, which is the whole available balance.
+      if (run.getId() == 1
+          && !run.getIsExternal()
+          && state.getLedger().getBooks().hasEarlierPostings()) {
+        state.getSettlement().withholdEarlierFunds();
+      }
       state.getLedger().addCut(run);
       state.incrementJournalTime();
     }
@@ -141,7 +147,7 @@ record PayoutTransitions(AppliedState state) {
     putPayout(payoutReturn.getKey(), stored.toBuilder().setFailureReference(reference));
   }
 
-  private long createPosting(int merchant, String currency, Posting.Builder posting) {
+  long createPosting(int merchant, String currency, Posting.Builder posting) {
     Operation.Builder request =
         Operation.newBuilder()
             .setKind(OperationKind.POSTING)

@@ -116,6 +116,9 @@ public interface SettlementState {
     return false;
   }
 
+  /** Withholds the funds of the charges that reports have lacked before format 4. */
+  default void withholdEarlierFunds() {}
+
   /** Returns the open or closed exception with {@code key}. */
   default Optional<SettlementException> findException(ExceptionKey key) {
     return Optional.empty();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.DisputeNotice;
 import dev.lantern.payments.ledger.SettlementPostings;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.Posting;
 import dev.lantern.replication.segment.SegmentedStorage;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -101,9 +102,13 @@ public interface ShardState {
   /**
    * Opens or advances the dispute of {@code notice}, with its postings and events. Safe to repeat.
    *
+   * @param isSuperseded whether a later notice of the same page closes the dispute
    * @return false if the notice matches no charge of the ledger
    */
-  boolean recordDispute(String acquirer, DisputeNotice notice);
+  boolean recordDispute(String acquirer, DisputeNotice notice, boolean isSuperseded);
+
+  /** Changes the available balance of {@code merchant}. */
+  void createPosting(int merchant, String currency, Posting.Builder posting);
 
   /** Returns false, unless it decided the pending capture that {@code reference} belongs to. */
   boolean decideCapture(long reference, boolean isApproved);

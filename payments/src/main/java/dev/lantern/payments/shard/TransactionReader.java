@@ -33,7 +33,8 @@ record TransactionReader(AppliedState state) {
   void addSettlement(OperationView.Builder view) {
     Operation posted = getPostedOperation(view.getOperation());
     if (state.getLedger().hasSettled(posted)
-        && !state.getSettlement().isMissingFromReports(posted)) {
+        && !state.getSettlement().isMissingFromReports(posted)
+        && !state.getLedger().isWithheld(posted)) {
       view.setIsSettled(true).setSettledAtMs(state.getLedger().readSettlementTimeMs(posted));
     }
   }

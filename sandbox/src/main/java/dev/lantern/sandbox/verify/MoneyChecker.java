@@ -142,7 +142,8 @@ final class MoneyChecker {
   private void addPosting(PostingRecord posting, Map<String, Long> unbookedAmounts) {
     Account account = new Account(posting.getMerchantId(), posting.getCurrency());
     String type = posting.getType();
-    if (type.equals("adjustment")) {
+    // An adjustment with a source reverses a charge that the acquirer's records must lack too.
+    if (type.equals("adjustment") && posting.getSource().isEmpty()) {
       addAmount(account, Item.ADJUSTMENTS, posting.getAmount());
     } else if (type.equals("payout_failure")) {
       addAmount(account, Item.RETURNS, posting.getAmount());

@@ -28,6 +28,11 @@ public final class ExceptionActions {
     if (isSuspension(kind)) {
       return List.of(Action.RESUBMIT, Action.MARK_FAILED);
     }
+    if (exception.getWithholdsFunds()) {
+      return kind == ExceptionKind.MISSING_FROM_REPORT
+          ? List.of(Action.RESUBMIT, Action.MARK_APPROVED, Action.MARK_FAILED)
+          : List.of(Action.MARK_APPROVED, Action.MARK_FAILED);
+    }
     if (kind == ExceptionKind.MISSING_FROM_REPORT || kind == ExceptionKind.UNMATCHED_DISPUTE) {
       return List.of(Action.RESUBMIT);
     }
@@ -67,6 +72,7 @@ public final class ExceptionActions {
   /** Returns whether only an action or its completion can close the open {@code exception}. */
   public static boolean needsDecision(SettlementException exception) {
     return exception.getRemedy() == Remedy.ADOPTION_PENDING
+        || exception.getWithholdsFunds()
         || exception.getKey().getKind() == ExceptionKind.CAPTURE_REFUSED
         || isSuspension(exception.getKey().getKind());
   }

@@ -133,8 +133,9 @@ public final class ExceptionTable {
     return value == null ? null : parseException(value);
   }
 
-  /** Stores {@code builder}, and keeps the open counts and the pending refunds in step. */
+  /** Stores {@code builder}, and updates the funds, the open counts and the pending refunds. */
   public void putException(SettlementException.Builder builder) {
+    new UnsettledFunds(shard).updateFunds(builder);
     SettlementException exception = builder.build();
     ExceptionKey key = exception.getKey();
     SettlementException previous = findException(key);
@@ -242,6 +243,17 @@ public final class ExceptionTable {
   public void recountLostRefunds() {
     lostRefunds.clearCounts();
     visitOpenExceptions(exception -> countLostRefund(exception, 1));
+  }
+
+  /** Withholds the funds of the open exceptions that were raised before format 4. */
+  public void withholdEarlierFunds() {
+    visitOpenExceptions(exception -> {
+      SettlementException.Builder updated = exception.toBuilder();
+      new UnsettledFunds(shard).updateFunds(updated);
+      if (updated.getWithholdsFunds()) {
+        putException(updated);
+      }
+    });
   }
 
   private void visitOpenExceptions(Consumer<SettlementException> visitor) {

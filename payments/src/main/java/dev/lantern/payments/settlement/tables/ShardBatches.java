@@ -176,7 +176,7 @@ public final class ShardBatches {
     shard
         .getLedger()
         .postResubmission(
-            owner,
+            Objects.requireNonNullElse(new UnsettledFunds(shard).findApproval(line), owner),
             Transactions.getSignedAmount(line),
             previousBatchId,
             new FundsSource(line.getCurrency(), acquirer, batchId));
@@ -245,11 +245,17 @@ public final class ShardBatches {
         .toList();
   }
 
-  /** Has no effect if the shard lacks an earlier page, as it can after a restore. */
-  public void advanceDisputeCursor(long cursor, long nextCursor) {
-    if (cursor <= state.getDisputeCursor()) {
-      state.setDisputeCursor(Math.max(nextCursor, state.getDisputeCursor()));
+  /**
+   * Returns false, and has no effect, if the shard lacks an earlier page or already has a later
+   * one. Both can follow a restore.
+   */
+  public boolean advanceDisputeCursor(long cursor, long nextCursor) {
+    long endCursor = Math.max(cursor, nextCursor);
+    if (cursor > state.getDisputeCursor() || endCursor < state.getDisputeCursor()) {
+      return false;
     }
+    state.setDisputeCursor(endCursor);
+    return true;
   }
 
   public void requestClose(long batchId) {
