@@ -13,11 +13,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "status", description = "Show the epoch, the sites, the nodes and past takeovers.")
+@Command(
+    name = "status",
+    description =
+        "Show the epoch, the sites, the nodes, the heaviest merchants and past takeovers.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
-  @Option(names = "--json", description = "Print everything as one JSON object.")
+  @Option(names = "--json", description = "Print everything but the merchants as one JSON object.")
   private boolean isJson;
 
   @Option(names = "--shards", description = "List every shard, not only those with a problem.")
@@ -38,15 +41,18 @@ final class StatusCommand implements Callable<Integer> {
         witnesses.waitUntilHealthy(Duration.ofSeconds(healthTimeoutSeconds));
       }
       JsonNode status = witnesses.getFullStatus();
-      System.out.print(
-          isJson
-              ? status + "\n"
-              : StatusText.formatStatus(
-                  Json.MAPPER.treeToValue(status, ClusterStatus.class),
-                  Json.MAPPER.treeToValue(status, InDoubtSummary.class),
-                  Json.MAPPER.treeToValue(status, ExternalSystems.class),
-                  listsAllShards));
+      System.out.print(isJson ? status + "\n" : formatText(status));
     }
     return 0;
+  }
+
+  private String formatText(JsonNode fullStatus) {
+    ClusterStatus status = Json.MAPPER.treeToValue(fullStatus, ClusterStatus.class);
+    return StatusText.formatStatus(
+        status,
+        Json.MAPPER.treeToValue(fullStatus, InDoubtSummary.class),
+        Json.MAPPER.treeToValue(fullStatus, ExternalSystems.class),
+        MerchantRanking.fetchRates(cluster.readConfiguration(), status),
+        listsAllShards);
   }
 }

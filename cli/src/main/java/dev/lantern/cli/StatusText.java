@@ -3,6 +3,8 @@ package dev.lantern.cli;
 import static java.util.stream.Collectors.joining;
 
 import dev.lantern.common.runtime.Role;
+import dev.lantern.gateway.admission.HeaviestMerchants;
+import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.replication.witness.AcquirerStatus;
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.replication.witness.SegmentSummary;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Formats the cluster's status for a terminal, the most urgent facts first. */
 final class StatusText {
   private static final int HISTORY_ROW_COUNT = 5;
+  private static final int MERCHANT_ROW_COUNT = 5;
   private static final int MIN_SHOWN_STALLED_PERCENT = 10;
 
   private final StringBuilder text = new StringBuilder();
@@ -32,6 +35,7 @@ final class StatusText {
       ClusterStatus status,
       InDoubtSummary inDoubt,
       ExternalSystems external,
+      List<HeaviestMerchants.Rate> merchantRates,
       boolean listsAllShards) {
     StatusText output = new StatusText();
     output.appendSummary(status, inDoubt, external);
@@ -50,6 +54,12 @@ final class StatusText {
                 Objects.requireNonNullElse(shard.leader(), "-"),
                 shard.standbyLagEntries(),
                 String.join(" ", shard.inSync())));
+    output.appendTable(
+        List.of("HEAVIEST MERCHANTS", "REQUESTS/S"),
+        merchantRates.stream().limit(MERCHANT_ROW_COUNT).toList(),
+        rate ->
+            List.of(
+                MerchantIds.formatId(rate.merchantNumber()), Math.round(rate.requestsPerSecond())));
     output.appendHistory(status);
     return output.text.toString();
   }

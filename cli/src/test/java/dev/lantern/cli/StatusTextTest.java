@@ -6,6 +6,7 @@ import dev.lantern.common.Json;
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.witness.ExternalSystems;
 import dev.lantern.witness.InDoubtSummary;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -80,6 +81,7 @@ class StatusTextTest {
         Json.MAPPER.treeToValue(status, ClusterStatus.class),
         Json.MAPPER.treeToValue(status, InDoubtSummary.class),
         Json.MAPPER.treeToValue(status, ExternalSystems.class),
+        List.of(),
         false);
   }
 }

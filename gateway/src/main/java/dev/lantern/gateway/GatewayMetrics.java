@@ -70,12 +70,16 @@ final class GatewayMetrics {
         .help("Requests a second of the ten heaviest merchants, over about 5 s")
         .labelNames("merchant")
         .callback(callback ->
-            HeaviestMerchants.mergeRankings(
-                    workers.stream().map(GatewayWorker::getHeaviestMerchants))
+            listHeaviestMerchants()
                 .forEach(rate ->
                     callback.call(
                         rate.requestsPerSecond(), MerchantIds.formatId(rate.merchantNumber()))))
         .register(registry);
+  }
+
+  List<HeaviestMerchants.Rate> listHeaviestMerchants() {
+    return HeaviestMerchants.mergeRankings(
+        workers.stream().map(GatewayWorker::getHeaviestMerchants));
   }
 
   void recordResponse(MerchantResponse response, long durationNanos) {

@@ -15,6 +15,7 @@ import dev.lantern.gateway.admin.ledger.LedgerRoutes;
 import dev.lantern.gateway.admin.merchants.MerchantRoutes;
 import dev.lantern.gateway.admin.payouts.PayoutRoutes;
 import dev.lantern.gateway.admin.settlement.SettlementRoutes;
+import dev.lantern.gateway.admission.HeaviestMerchants;
 import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.card.CardKeyWatcher;
 import dev.lantern.gateway.parameters.RequestFingerprinter;
@@ -32,6 +33,7 @@ import dev.lantern.replication.proto.AcquirerDegradation;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.ResponseCounts;
+import io.prometheus.metrics.core.metrics.Counter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -52,6 +54,7 @@ public final class GatewayProcess {
   private final ApiSettings apiSettings;
   private final MerchantPort port;
   private final GatewayMetrics metrics;
+  private final Counter stageSeconds;
   private final AcquirerHealth acquirerHealth;
   private final AcquirerMetrics acquirerMetrics;
   private final ResponseCounter responseCounter;
@@ -98,11 +101,16 @@ public final class GatewayProcess {
                 runtime.getTopology(),
                 runtime.getWorkerLoops(),
                 new WitnessHost(runtime)));
+    stageSeconds = StageRecorder.registerCounter(runtime.getMetrics());
     metrics = new GatewayMetrics(runtime.getMetrics(), workers, witnessClient, responseCounter);
   }
 
   Lease getLease() {
     return witnessClient.getLease();
+  }
+
+  Counter getStageSeconds() {
+    return stageSeconds;
   }
 
   ApiSettings getApiSettings() {
@@ -161,6 +169,9 @@ public final class GatewayProcess {
     runtime
         .getAdminServer()
         .addRoute("GET", CardKeyRing.ADMIN_PATH, _ -> apiSettings.cardKeys().get().createSummary());
+    runtime
+        .getAdminServer()
+        .addRoute("GET", HeaviestMerchants.ADMIN_PATH, _ -> metrics.listHeaviestMerchants());
     NodeLoop controlLoop = runtime.getControlLoop();
     controlLoop.runAndWait(() ->
         controlLoop.schedulePeriodically(LoopExclusions.PERIOD_NANOS, this::updateLoopExclusions));

@@ -98,6 +98,7 @@ public final class GatewayWorker {
                 .sum());
     paymentClient =
         new PaymentClient(loop, shardClient, topology, lease, acquirers, acquirers.getRouter());
+    paymentClient.setStageListener(new StageRecorder(process.getStageSeconds(), loop));
     paymentClient.setRelayClient(
         new RelayClient(
             loop,

@@ -61,6 +61,8 @@ final class ConsoleIT extends ConsoleTestBase {
     browser.waitForPanel("throughput", "succeeded [1-9]");
     browser.waitForPanel("latency", "p50 [1-9]");
     browser.waitForPanel("merchants", "Requests a second acct_\\d+ [1-9]");
+    assertThat(cluster.runCommand("status"))
+        .containsPattern("HEAVIEST MERCHANTS +REQUESTS/S\nacct_\\d+ +[1-9]");
     checkSlowAcquirer();
 
     cluster.injectFault("acquirer e age-limit-off");

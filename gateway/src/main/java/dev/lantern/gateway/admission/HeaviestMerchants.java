@@ -16,6 +16,9 @@ public final class HeaviestMerchants {
   /** One merchant's request rate. */
   public record Rate(int merchantNumber, double requestsPerSecond) {}
 
+  /** Lists a gateway's ranking on its admin port. */
+  public static final String ADMIN_PATH = "/v1/heaviest-merchants";
+
   private static final int LOOP_RANK_COUNT = 32;
   private static final int GATEWAY_RANK_COUNT = 10;
 
@@ -35,10 +38,13 @@ public final class HeaviestMerchants {
 
   /** Sums the last rankings of a gateway's {@code loops}, highest first. Any thread may call it. */
   public static List<Rate> mergeRankings(Stream<HeaviestMerchants> loops) {
+    return sumRates(loops.flatMap(loop -> loop.ranking.stream()));
+  }
+
+  /** Returns the highest sums of one merchant's {@code rates}, highest first. */
+  public static List<Rate> sumRates(Stream<Rate> rates) {
     Map<Integer, Double> sums =
-        loops
-            .flatMap(loop -> loop.ranking.stream())
-            .collect(Collectors.toMap(Rate::merchantNumber, Rate::requestsPerSecond, Double::sum));
+        rates.collect(Collectors.toMap(Rate::merchantNumber, Rate::requestsPerSecond, Double::sum));
     return sums.entrySet().stream()
         .map(entry -> new Rate(entry.getKey(), entry.getValue()))
         .filter(rate -> rate.requestsPerSecond() >= MIN_GATEWAY_RATE)

@@ -88,6 +88,8 @@ final class OpenSubmission
   private long attemptStartNanos;
   private long requestNanos;
   private long sendDeadlineNanos;
+  private long grantNanos;
+  private long resultNanos;
   private boolean hasRepeatedRequest;
   private boolean needsRenewal;
   private @Nullable ReplacedAttempt replacedAttempt;
@@ -211,6 +213,7 @@ final class OpenSubmission
   @Override
   public void accept(AcquirerResult result) {
     changeState(State.AWAITING_ACQUIRER, State.AWAITING_COMMIT);
+    resultNanos = client.scheduler.getMonotonicNanos();
     acquirerResult = result;
     commitResult();
   }
@@ -297,6 +300,7 @@ final class OpenSubmission
 
   private void sendIntent(BeginIntentResponse response) {
     changeState(State.AWAITING_INTENT, State.AWAITING_ACQUIRER);
+    grantNanos = client.scheduler.getMonotonicNanos();
     operation.mergeFrom(response.getGrant());
     retainPayment(response.getView());
     AcquirerCall call = Operations.createCall(operation, card);
@@ -351,6 +355,9 @@ final class OpenSubmission
   }
 
   private void deliverOutcome(OutcomeResponse response) {
+    if (acquirerResult.getStatus() != AcquirerResult.Status.NOT_SENT) {
+      client.recordStages(operation, arrivalNanos, submittedNanos, grantNanos, resultNanos);
+    }
     boolean isPending = response.getOutcome() == Outcome.PENDING;
     if (reservation != null && !isPending) {
       reservation.confirmDecision(operation.getReference());

@@ -12,6 +12,7 @@ import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.gateway.ShardClient;
 import java.util.HashMap;
@@ -46,6 +47,7 @@ public final class PaymentClient implements OperationSubmitter {
   private final Predicate<String> isDraining = this::isDraining;
   private final List<LeaderClock> leaderClocks;
   private @Nullable RelayClient relays;
+  private StageListener stageListener = (_, _, _, _, _) -> {};
   private int openSubmissionCount;
 
   /** Creates the client, and makes it the handler of {@code acquirerPort}'s late results. */
@@ -71,6 +73,10 @@ public final class PaymentClient implements OperationSubmitter {
   /** Sends payments through the relays of {@code relayClient} while one is available. */
   public void setRelayClient(RelayClient relayClient) {
     relays = relayClient;
+  }
+
+  public void setStageListener(StageListener listener) {
+    stageListener = listener;
   }
 
   @Override
@@ -151,6 +157,21 @@ public final class PaymentClient implements OperationSubmitter {
 
   void recordDraining(String acquirer) {
     drainingUntilNanos.put(acquirer, scheduler.getMonotonicNanos() + DRAINING_MEMORY_NANOS);
+  }
+
+  /** Takes the start of each stage of {@code operation}, whose last stage ends now. */
+  void recordStages(
+      OperationOrBuilder operation,
+      long arrivalNanos,
+      long submittedNanos,
+      long grantNanos,
+      long resultNanos) {
+    stageListener.recordStages(
+        operation,
+        Math.max(0, submittedNanos - arrivalNanos),
+        grantNanos - submittedNanos,
+        resultNanos - grantNanos,
+        scheduler.getMonotonicNanos() - resultNanos);
   }
 
   void recordAnswer() {
