@@ -10,6 +10,7 @@ import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.edge.EdgeDispatcher;
 import dev.lantern.gateway.edge.GatewayHealth;
 import dev.lantern.gateway.http.ConnectionGroup;
+import dev.lantern.gateway.http.ThreadPriorities;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.replication.gateway.EdgeReporter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -40,6 +41,7 @@ public final class EdgeProcess {
     // A takeover would otherwise load its classes while requests wait.
     ClassPreloader.initializeJars(EdgeProcess.class, NodeLoop.class);
     new EdgeProcess(runtime).startServices(runtime);
+    ThreadPriorities.lowerOptimizingCompiler();
   }
 
   private EdgeProcess(NodeRuntime runtime) {
@@ -208,6 +210,11 @@ public final class EdgeProcess {
     @Override
     public void evictConnections() {
       connections.evictConnections();
+    }
+
+    @Override
+    public int getHandshakeDeficit() {
+      return Math.ceilDiv(port.getHandshakeDeficit(), Math.max(1, workers.size()));
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,7 @@ public final class MerchantPort {
   private final MerchantTls tls;
   private final Map<NodeLoop, ConnectionGroup> groupsByLoop = new ConcurrentHashMap<>();
   private final HttpLimits limits;
+  private volatile IntSupplier handshakeDeficits = () -> 0;
   private volatile boolean isStopping;
   private volatile boolean isExiting;
 
@@ -86,7 +88,8 @@ public final class MerchantPort {
             runtime.getWorkerLoops().stream()
                 .map(loop -> Objects.requireNonNull(groupsByLoop.get(loop)))
                 .toList());
-    registerMetrics();
+    handshakeDeficits = listener::getHandshakeDeficit;
+    registerMetrics(listener);
     runtime.addShutdownHook(() -> drainRequests(listener, isReady.getAsBoolean(), isIdle));
   }
 
@@ -95,17 +98,23 @@ public final class MerchantPort {
     return isExiting;
   }
 
+  /** See {@link MerchantListener#getHandshakeDeficit}. */
+  int getHandshakeDeficit() {
+    return handshakeDeficits.getAsInt();
+  }
+
   int getConnectionCount() {
     return groupsByLoop.values().stream().mapToInt(ConnectionGroup::getConnectionCount).sum();
   }
 
-  private void registerMetrics() {
+  private void registerMetrics(MerchantListener listener) {
     String prefix = "lantern_" + runtime.getNode().role().getLabel();
     GaugeWithCallback.builder()
         .name(prefix + "_max_connections")
         .help("The limit on merchant connections, from the heap and the open-file limit")
         .callback(gauge -> gauge.call(limits.maxConnectionCount()))
         .register(runtime.getMetrics());
+    listener.registerMetrics(runtime.getMetrics(), prefix);
   }
 
   private void drainRequests(MerchantListener listener, boolean wasReady, BooleanSupplier isIdle) {

@@ -44,6 +44,11 @@ public final class EdgeDispatcher implements MerchantHandler {
       closeConnections();
     }
 
+    /** Returns this loop's share of the recent new connections whose handshakes are overdue. */
+    default int getHandshakeDeficit() {
+      return 0;
+    }
+
     void recordResponse(MerchantResponse response);
   }
 
@@ -106,6 +111,12 @@ public final class EdgeDispatcher implements MerchantHandler {
   /** When the epoch last changed, or no gateway served. Earlier refusals no longer count. */
   private long lastInterruptionNanos;
 
+  /** When handshakes were last overdue in a recovery, which that prolongs. */
+  private long lastSurgeNanos;
+
+  /** When the epoch last changed, by the wall clock. */
+  private long epochStartMillis;
+
   private long callCount;
   private int waitingCount;
 
@@ -121,6 +132,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     this.slowness = new SlowEdgeDetector(scheduler, new SlownessHost());
     this.lastServingNanos = scheduler.getMonotonicNanos();
     this.lastInterruptionNanos = lastServingNanos;
+    this.lastSurgeNanos = lastServingNanos;
     this.queues = new CallQueues(scheduler, this::expireCall);
     scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepCalls);
   }
@@ -157,6 +169,11 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   private boolean isReady() {
     return gateways.reachesActiveSite() && !host.isStopping() && !slowness.isSlow();
+  }
+
+  private boolean isRecovering() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    return Math.min(nowNanos - lastInterruptionNanos, nowNanos - lastSurgeNanos) < RECOVERY_NANOS;
   }
 
   private void startCall(MerchantRequest request, Consumer<MerchantResponse> responder) {
@@ -202,6 +219,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     headers.updateActiveSite(session.getStatus().getActiveSite(), session.getStatus().getEpoch());
     if (session.getStatus().getEpoch() > epoch) {
       epoch = session.getStatus().getEpoch();
+      epochStartMillis = scheduler.getWallClockMillis();
       lastInterruptionNanos = scheduler.getMonotonicNanos();
       queues.holdQueuedCalls();
       gateways.restartFailedSessions();
@@ -211,6 +229,9 @@ public final class EdgeDispatcher implements MerchantHandler {
   private void handlePending(MerchantCall call, ForwardResponse response) {
     call.hasUnknownResult = true;
     long nowNanos = scheduler.getMonotonicNanos();
+    if (call.pendingResponse == null) {
+      call.firstPendingNanos = nowNanos;
+    }
     call.waitNanos = call.computeWaitNanos(response, nowNanos, scheduler.getWallClockMillis());
     if (nowNanos - call.arrivalNanos >= call.waitNanos
         || !budget.tryRetainResponse(call, response)) {
@@ -263,8 +284,15 @@ public final class EdgeDispatcher implements MerchantHandler {
     }
     List<MerchantCall> endedCalls = new ArrayList<>();
     waitingCount = 0;
+    int handshakeDeficit = host.getHandshakeDeficit();
+    if (handshakeDeficit > 0 && isRecovering()) {
+      lastSurgeNanos = nowNanos;
+    }
     for (MerchantCall call : openCalls.values()) {
       if (call.request.isAbandoned() || isOverdue(call, nowNanos - call.arrivalNanos)) {
+        endedCalls.add(call);
+      } else if (handshakeDeficit > 0 && call.mayYieldConnection(nowNanos, epochStartMillis)) {
+        handshakeDeficit--;
         endedCalls.add(call);
       } else if (call.pendingResponse != null) {
         waitingCount++;
@@ -334,7 +362,7 @@ public final class EdgeDispatcher implements MerchantHandler {
 
     @Override
     public boolean isRecovering() {
-      return scheduler.getMonotonicNanos() - lastInterruptionNanos < RECOVERY_NANOS;
+      return EdgeDispatcher.this.isRecovering();
     }
 
     @Override

@@ -22,6 +22,11 @@ final class MerchantCall {
   /** Above an undelayed lookup of a key. Clients retry only after a longer time. */
   private static final long MIN_OVERTAKEN_AGE_MILLIS = 250;
 
+  private static final long CHECKOUT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A relay or a surviving gateway offers the acquirer's response to a new leader within this. */
+  private static final long OFFER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final Pattern WAIT_PREFERENCE =
       Pattern.compile(
           "(?:^|,)\\s*wait\\s*=\\s*\"?(\\d{1,9})\"?\\s*(?:$|[,;])", Pattern.CASE_INSENSITIVE);
@@ -49,6 +54,9 @@ final class MerchantCall {
 
   /** The latest 202, which is the response if no decision comes in time. */
   @Nullable ForwardResponse pendingResponse;
+
+  /** When the first 202 arrived. */
+  long firstPendingNanos;
 
   /** The age at which the call is answered with that 202. */
   long waitNanos;
@@ -84,6 +92,20 @@ final class MerchantCall {
             .setCallIdHigh(id.getMostSignificantBits())
             .setCallIdLow(id.getLeastSignificantBits())
             .build();
+  }
+
+  /**
+   * Returns whether this call may get its 202 early, to return its connection to a pool that cannot
+   * open another. That holds once it is late for a checkout, if a takeover left its operation in
+   * doubt. Such calls otherwise occupy most of a busy pool for 20 s (journal/retry-storm.md).
+   */
+  boolean mayYieldConnection(long nowNanos, long epochStartMillis) {
+    return isWatching
+        && pendingResponse instanceof ForwardResponse pending
+        && pending.getPendingCreatedAtMs() < epochStartMillis
+        && nowNanos - arrivalNanos >= CHECKOUT_TIMEOUT_NANOS
+        && nowNanos - firstPendingNanos >= OFFER_TIMEOUT_NANOS
+        && request.getHead().preference() == null;
   }
 
   /**

@@ -21,7 +21,7 @@ final class SlowEdgeDetector {
     /** Returns the mean lag of the edges that could take this one's merchants, if there are any. */
     Optional<Long> findOtherEdgeLagNanos();
 
-    /** Returns whether a takeover is recent. Its backlog makes any edge lag. */
+    /** Returns whether a takeover or its surge of handshakes is recent. Both make any edge lag. */
     boolean isRecovering();
 
     void evictConnections();
@@ -126,6 +126,7 @@ final class SlowEdgeDetector {
 
   private void updateVerdict(long nowNanos) {
     if (!stalls.isOutlier(Subject.THIS_LOOP)
+        || host.isRecovering()
         || !(host.findOtherEdgeLagNanos().orElse(null) instanceof Long otherLagNanos)) {
       isSlow = false;
       slowSampleCount = 0;
@@ -135,9 +136,7 @@ final class SlowEdgeDetector {
     } else {
       peakLagNanos = getMeanLagNanos();
       boolean isSlower =
-          peakLagNanos > MIN_LAG_RATIO * otherLagNanos
-              && otherLagNanos <= MAX_OTHER_LAG_NANOS
-              && !host.isRecovering();
+          peakLagNanos > MIN_LAG_RATIO * otherLagNanos && otherLagNanos <= MAX_OTHER_LAG_NANOS;
       slowSampleCount = isSlower ? slowSampleCount + 1 : 0;
       isSlow = slowSampleCount >= MIN_SLOW_SAMPLE_COUNT;
     }

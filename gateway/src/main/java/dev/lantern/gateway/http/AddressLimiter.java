@@ -7,12 +7,15 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a few client addresses from taking every connection of the process. Thread-safe.
+ * Keeps a few client addresses from taking every connection of the process. Belongs to the
+ * accepting thread, apart from the methods of {@link Slot}.
  *
  * <p>A fixed limit would refuse a flash sale, or a load balancer that proxies every merchant. So an
  * address may hold a multiple of the connections that are still free: 97% of all if it is alone.
@@ -25,6 +28,9 @@ final class AddressLimiter {
   /** An evicted connection counts until its loop has closed it, so the limit can be exceeded. */
   private static final int MAX_EXCESS_COUNT = 64;
 
+  /** With a lock, a worker loop would wait whenever the low-priority acceptor is preempted. */
+  private final Queue<Runnable> slotChanges = new ConcurrentLinkedQueue<>();
+
   private final Map<Long, Client> clientsByPrefix = new HashMap<>();
   private final NavigableSet<Client> clientsByUnauthenticatedCount =
       new TreeSet<>(
@@ -35,8 +41,10 @@ final class AddressLimiter {
    * Counts a connection from {@code address}, or returns null if it has its share. {@code
    * onEvicted} must close the connection without blocking.
    */
-  synchronized @Nullable Slot tryAddConnection(
-      InetAddress address, int freeCount, Runnable onEvicted) {
+  @Nullable Slot tryAddConnection(InetAddress address, int freeCount, Runnable onEvicted) {
+    while (slotChanges.poll() instanceof Runnable change) {
+      change.run();
+    }
     long prefix = getPrefix(address);
     Client client = clientsByPrefix.getOrDefault(prefix, new Client(prefix));
     if (client.connectionCount >= CONNECTIONS_PER_FREE_CONNECTION * freeCount
@@ -70,7 +78,7 @@ final class AddressLimiter {
     return true;
   }
 
-  private synchronized void removeUnauthenticatedSlot(Slot slot) {
+  private void removeUnauthenticatedSlot(Slot slot) {
     Client client = slot.client;
     if (client.unauthenticatedSlots.contains(slot)) {
       clientsByUnauthenticatedCount.remove(client);
@@ -81,7 +89,7 @@ final class AddressLimiter {
     }
   }
 
-  private synchronized void removeSlot(Slot slot) {
+  private void removeSlot(Slot slot) {
     removeUnauthenticatedSlot(slot);
     if (--slot.client.connectionCount == 0) {
       clientsByPrefix.remove(slot.client.prefix);
@@ -120,13 +128,13 @@ final class AddressLimiter {
     void markAuthenticated() {
       if (!isAuthenticated) {
         isAuthenticated = true;
-        removeUnauthenticatedSlot(this);
+        slotChanges.add(() -> removeUnauthenticatedSlot(this));
       }
     }
 
     /** Called once, when the connection has closed. */
     void release() {
-      removeSlot(this);
+      slotChanges.add(() -> removeSlot(this));
     }
   }
 }

@@ -12,7 +12,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.unix.UnixChannel;
-import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,8 +58,6 @@ public final class ConnectionGroup {
 
   /** Covers the largest request with its headers and its TLS framing. */
   private static final int MAX_PENDING_READ_COUNT = 2 * HttpLimits.MAX_BODY_BYTES / MAX_READ_BYTES;
-
-  private static final AttributeKey<Long> ACCEPTED_NANOS = AttributeKey.valueOf("acceptedNanos");
 
   private final EventLoop loop;
 
@@ -151,11 +148,13 @@ public final class ConnectionGroup {
     return idleConnections;
   }
 
-  /** Counts and configures an accepted {@code channel} before its handshake, on any thread. */
-  void prepareChannel(Channel channel) {
-    channelCount.incrementAndGet();
-    channel.attr(ACCEPTED_NANOS).set(System.nanoTime());
-    channel.closeFuture().addListener(unused -> channelCount.decrementAndGet());
+  /** Counts an accepted or a closed connection, on any thread. */
+  void addConnectionCount(int delta) {
+    channelCount.addAndGet(delta);
+  }
+
+  /** Configures an unregistered {@code channel} before its handshake, on any thread. */
+  void configureChannel(Channel channel) {
     channel.config().setAutoRead(false).setRecvByteBufAllocator(readAllocator);
   }
 
@@ -250,7 +249,7 @@ public final class ConnectionGroup {
       connection = codec;
       http2Connections.add(codec);
     } else {
-      long handshakeNanos = System.nanoTime() - channel.attr(ACCEPTED_NANOS).getAndSet(null);
+      long handshakeNanos = System.nanoTime() - AcceptedConnection.of(channel).getAcceptNanos();
       connection = Http1MerchantConnection.install(this, channel, meter, handshakeNanos);
     }
     channel.pipeline().addLast(new ErrorHandler());

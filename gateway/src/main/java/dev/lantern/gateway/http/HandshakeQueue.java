@@ -1,139 +1,114 @@
 package dev.lantern.gateway.http;
 
 import dev.lantern.common.fairness.FairQueue;
-import io.netty.channel.Channel;
-import io.netty.util.concurrent.EventExecutor;
-import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Starts the TLS handshakes of one event loop a few at a time, so that in a burst beyond the loop's
- * capacity some finish promptly, and not all of them late.
+ * The connections that wait for their TLS handshake to start. In a burst beyond the capacity, some
+ * then finish promptly, and not all of them late. Thread-safe, and never used by a worker loop.
  *
- * <p>The newest connection goes first. A load balancer's health check that waited behind the burst
- * would time out, and the load balancer would cause the next burst by closing every connection.
+ * <p>The newest connection goes first. Its checkout can still succeed, and a load balancer whose
+ * health check timed out would cause the next burst by closing every connection.
  *
  * <p>Every second start goes to the client addresses in turn, so that one address's flood cannot
  * take all handshakes.
+ *
+ * @param <C> the type of a connection
  */
-final class HandshakeQueue extends EvictableConnections {
-  private static final int MAX_BURST = 32;
+final class HandshakeQueue<C extends HandshakeQueue.Entry> {
+  /** What the order depends on. */
+  interface Entry {
+    /** Returns the client's {@link AddressLimiter#getPrefix}. */
+    long getPrefix();
 
-  private record WaitingChannel(Channel channel, long prefix, long acceptNanos) {}
+    long getAcceptNanos();
+  }
 
-  private final EventExecutor loop;
-  private final long intervalNanos;
-  private final long timeoutNanos;
-  private final Consumer<Channel> handshakeStarter;
-  private final SequencedSet<WaitingChannel> waitingChannels = new LinkedHashSet<>();
+  private final SequencedSet<C> connections = new LinkedHashSet<>();
 
   /** Each of these addresses has one entry in {@link #prefixes}. */
-  private final Map<Long, SequencedSet<WaitingChannel>> channelsByPrefix = new HashMap<>();
+  private final Map<Long, SequencedSet<C>> connectionsByPrefix = new HashMap<>();
 
   private final FairQueue<Long> prefixes = new FairQueue<>(/* burstCost= */ 1);
-  private volatile int waitingCount;
-  private boolean isTimerSet;
   private boolean isFairTurn;
-  private long nextStartNanos;
 
-  /** Creates a queue that closes a channel which has waited for longer than {@code timeout}. */
-  HandshakeQueue(
-      EventExecutor loop, Duration interval, Duration timeout, Consumer<Channel> handshakeStarter) {
-    super(loop);
-    this.intervalNanos = interval.toNanos();
-    this.loop = loop;
-    this.timeoutNanos = timeout.toNanos();
-    this.handshakeStarter = handshakeStarter;
-    this.nextStartNanos = loop.ticker().nanoTime();
+  synchronized int getSize() {
+    return connections.size();
   }
 
-  void addChannel(Channel channel) {
-    // A reset is reported even while the channel is not read.
-    channel.pipeline().addLast(new ConnectionGroup.ErrorHandler());
-    long prefix =
-        channel.remoteAddress() instanceof InetSocketAddress address
-            ? AddressLimiter.getPrefix(address.getAddress())
-            : 0;
-    WaitingChannel waiting = new WaitingChannel(channel, prefix, loop.ticker().nanoTime());
-    if (!channelsByPrefix.containsKey(prefix)) {
+  synchronized void addConnection(C connection) {
+    long prefix = connection.getPrefix();
+    if (!connectionsByPrefix.containsKey(prefix)) {
       prefixes.addItem(prefix, 1, prefix);
     }
-    channelsByPrefix.computeIfAbsent(prefix, _ -> new LinkedHashSet<>()).add(waiting);
-    waitingChannels.add(waiting);
-    waitingCount = waitingChannels.size();
-    if (!isTimerSet) {
-      startHandshakes();
-    }
+    connectionsByPrefix.computeIfAbsent(prefix, _ -> new LinkedHashSet<>()).add(connection);
+    connections.add(connection);
   }
 
-  @Override
-  int getCount() {
-    return waitingCount;
+  /** Removes the connection whose handshake starts next, if any waits. */
+  synchronized @Nullable C pollNext() {
+    if (connections.isEmpty()) {
+      return null;
+    }
+    isFairTurn = !isFairTurn;
+    C next = isFairTurn ? findFairConnection() : connections.getLast();
+    var _ = tryRemove(next);
+    return next;
   }
 
-  /** Closes the channel that has waited longest, which would be the last to start. */
-  @Override
-  void evictConnection() {
-    if (!waitingChannels.isEmpty()) {
-      removeChannel(waitingChannels.getFirst()).close();
+  /** Removes the oldest connection, if it was accepted at or before {@code latestNanos}. */
+  synchronized @Nullable C pollOldest(long latestNanos) {
+    if (connections.isEmpty() || connections.getFirst().getAcceptNanos() - latestNanos > 0) {
+      return null;
     }
+    C oldest = connections.getFirst();
+    var _ = tryRemove(oldest);
+    return oldest;
   }
 
-  private void startHandshakes() {
-    long nowNanos = loop.ticker().nanoTime();
-    while (!waitingChannels.isEmpty()
-        && nowNanos - waitingChannels.getFirst().acceptNanos() > timeoutNanos) {
-      evictConnection();
+  /** Returns false if {@code connection} has already left the queue. */
+  synchronized boolean tryRemove(C connection) {
+    if (!connections.remove(connection)) {
+      return false;
     }
-    long earliestNanos = nowNanos - MAX_BURST * intervalNanos;
-    if (nextStartNanos - earliestNanos < 0) {
-      nextStartNanos = earliestNanos;
-    }
-    while (nextStartNanos - nowNanos <= 0 && !waitingChannels.isEmpty()) {
-      isFairTurn = !isFairTurn;
-      Channel channel = removeChannel(isFairTurn ? findFairChannel() : waitingChannels.getLast());
-      if (channel.isOpen()) {
-        nextStartNanos += intervalNanos;
-        channel.pipeline().removeLast();
-        handshakeStarter.accept(channel);
+    Objects.requireNonNull(connectionsByPrefix.get(connection.getPrefix())).remove(connection);
+    if (connections.isEmpty()) {
+      connectionsByPrefix.clear();
+      while (!prefixes.isEmpty()) {
+        prefixes.removeFirst();
       }
+      prefixes.forgetUsage();
     }
-    isTimerSet = !waitingChannels.isEmpty();
-    if (isTimerSet) {
-      loop.schedule(this::startHandshakes, intervalNanos, TimeUnit.NANOSECONDS);
-      return;
-    }
-    channelsByPrefix.clear();
-    while (!prefixes.isEmpty()) {
-      prefixes.removeFirst();
-    }
-    prefixes.forgetUsage();
+    return true;
   }
 
-  /** Returns the newest channel of the address whose turn it is. */
-  private WaitingChannel findFairChannel() {
+  /** Counts the connections that were accepted from {@code startNanos} to {@code endNanos}. */
+  synchronized int countAcceptedBetween(long startNanos, long endNanos) {
+    int count = 0;
+    for (C connection : connections.reversed()) {
+      if (connection.getAcceptNanos() - startNanos < 0) {
+        break;
+      }
+      count += connection.getAcceptNanos() - endNanos <= 0 ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the newest connection of the address whose turn it is. */
+  private C findFairConnection() {
     while (true) {
       long prefix = prefixes.removeFirst();
-      SequencedSet<WaitingChannel> channels = Objects.requireNonNull(channelsByPrefix.get(prefix));
-      if (!channels.isEmpty()) {
+      SequencedSet<C> candidates = Objects.requireNonNull(connectionsByPrefix.get(prefix));
+      if (!candidates.isEmpty()) {
         prefixes.addItem(prefix, 1, prefix);
-        return channels.getLast();
+        return candidates.getLast();
       }
-      channelsByPrefix.remove(prefix);
+      connectionsByPrefix.remove(prefix);
     }
-  }
-
-  private Channel removeChannel(WaitingChannel waiting) {
-    waitingChannels.remove(waiting);
-    waitingCount = waitingChannels.size();
-    Objects.requireNonNull(channelsByPrefix.get(waiting.prefix())).remove(waiting);
-    return waiting.channel();
   }
 }

@@ -3,6 +3,7 @@ package dev.lantern.gateway.http;
 import dev.lantern.common.transport.DirectSslHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -10,14 +11,13 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,49 +26,61 @@ import org.jspecify.annotations.Nullable;
  * thousands a second, which must not delay the requests on established connections.
  */
 final class Handshaker {
-  /** Faster than a core can finish them, so that only the queue's burst limits an iteration. */
-  private static final Duration START_INTERVAL = Duration.ofNanos(100_000);
+  /** The loop polls its sockets between batches, so it starts no more than it can finish. */
+  private static final int BATCH_SIZE = 8;
 
-  /** An SDK's request waits 80 s on the connection that it opened, and fails if that is closed. */
-  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(60);
+  private static final long BATCH_INTERVAL_MICROS = 100;
 
   /** A handshake's timeout is counted in ticks, so that a stall of this loop counts as one. */
   private static final int TIMEOUT_TICK_COUNT = 10;
 
-  private static final AttributeKey<ConnectionGroup> GROUP = AttributeKey.valueOf("group");
-
   private final EventLoop loop;
   private final MerchantTls tls;
   private final BufferLimiter buffers;
-  private final HandshakeQueue queue;
+  private final HandshakeQueue<AcceptedConnection> queue;
+  private final HandshakeMetrics metrics;
+  private final AtomicBoolean isBatchScheduled = new AtomicBoolean();
 
-  Handshaker(EventLoop loop, MerchantTls tls, long maxBufferedBytes) {
+  Handshaker(
+      EventLoop loop,
+      MerchantTls tls,
+      long maxBufferedBytes,
+      HandshakeQueue<AcceptedConnection> queue,
+      HandshakeMetrics metrics) {
     this.loop = loop;
     this.tls = tls;
     this.buffers = new BufferLimiter(maxBufferedBytes);
-    this.queue = new HandshakeQueue(loop, START_INTERVAL, QUEUE_TIMEOUT, this::startHandshake);
+    this.queue = queue;
+    this.metrics = metrics;
   }
 
-  EvictableConnections getWaitingConnections() {
-    return queue;
+  /** Makes the loop take connections until the queue is empty. Callable from any thread. */
+  void drainQueue() {
+    if (!isBatchScheduled.getAndSet(true)) {
+      loop.execute(this::startBatch);
+    }
   }
 
-  /** Takes ownership of an accepted, unregistered {@code channel}, on any thread. */
-  void adoptChannel(Channel channel, ConnectionGroup group) {
-    group.prepareChannel(channel);
-    channel.attr(GROUP).set(group);
-    loop.register(channel)
-        .addListener(registration -> {
-          if (registration.isSuccess()) {
-            queue.addChannel(channel);
-          }
-        });
+  private void startBatch() {
+    for (int count = 0;
+        count < BATCH_SIZE && queue.pollNext() instanceof AcceptedConnection connection;
+        count++) {
+      ChannelFuture registration = connection.register(loop);
+      if (registration.isSuccess()) {
+        startHandshake(registration.channel(), connection.getGroup());
+      }
+    }
+    isBatchScheduled.set(false);
+    if (queue.getSize() > 0 && !isBatchScheduled.getAndSet(true)) {
+      loop.schedule(this::startBatch, BATCH_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
+    }
   }
 
-  private void startHandshake(Channel channel) {
+  private void startHandshake(Channel channel, ConnectionGroup group) {
+    metrics.startedCount.increment();
     ConnectionMeter meter = new ConnectionMeter(channel);
     meter.attachLimiter(buffers);
-    channel.pipeline().addLast(meter, new Handover(meter, channel.attr(GROUP).get()));
+    channel.pipeline().addLast(meter, new Handover(meter, group));
     channel.config().setAutoRead(true);
   }
 
@@ -126,6 +138,7 @@ final class Handshaker {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
         Objects.requireNonNull(timeout).cancel(false);
+        metrics.finishedCount.increment();
         Channel channel = context.channel();
         channel.config().setAutoRead(false);
         channel.deregister().addListener(_ -> moveChannel(context));

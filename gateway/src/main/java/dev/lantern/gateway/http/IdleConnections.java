@@ -4,13 +4,16 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One loop's connections that have been idle for long enough to give their slots to new ones.
  * HTTP/1.1 cannot announce such a close, so none is closed until its slot is needed. Methods run on
  * the loop unless they say otherwise.
  */
-final class IdleConnections extends EvictableConnections {
+final class IdleConnections {
+  private final Executor loop;
+  private final AtomicInteger pendingEvictionCount = new AtomicInteger();
   private final long minIdleNanos;
 
   /** Approximately the longest idle first. */
@@ -19,14 +22,32 @@ final class IdleConnections extends EvictableConnections {
   private volatile int count;
 
   IdleConnections(Executor loop, Duration minIdleTime) {
-    super(loop);
+    this.loop = loop;
     this.minIdleNanos = minIdleTime.toNanos();
   }
 
   /** Returns the number of connections as of their last sweep, on any thread. */
-  @Override
   int getCount() {
     return count;
+  }
+
+  /** Returns the number of evictions that the loop has yet to run, on any thread. */
+  int getPendingEvictionCount() {
+    return pendingEvictionCount.get();
+  }
+
+  /** Returns how many more evictions would find a connection, on any thread. */
+  int getEvictableCount() {
+    return count - pendingEvictionCount.get();
+  }
+
+  /** Callable from any thread. */
+  void requestEviction() {
+    pendingEvictionCount.incrementAndGet();
+    loop.execute(() -> {
+      evictConnection();
+      pendingEvictionCount.decrementAndGet();
+    });
   }
 
   void updateConnection(MerchantConnection connection, long nowNanos) {
@@ -45,8 +66,7 @@ final class IdleConnections extends EvictableConnections {
   }
 
   /** Closes the connection that has been idle longest. */
-  @Override
-  void evictConnection() {
+  private void evictConnection() {
     long nowNanos = System.nanoTime();
     while (!connections.isEmpty()) {
       MerchantConnection connection = connections.getFirst();

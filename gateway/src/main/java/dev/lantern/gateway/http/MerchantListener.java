@@ -7,19 +7,14 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.util.AttributeKey;
-import java.net.InetAddress;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetSocketAddress;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,8 +27,9 @@ public final class MerchantListener implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MerchantListener.class);
   private static final int ACCEPT_BACKLOG = 16_384;
   private static final long ACCEPT_RETRY_MILLIS = 1_000;
-  private static final int ACCEPTOR_NICE_VALUE = 5;
-  private static final int HANDSHAKE_NICE_VALUE = 10;
+
+  /** A third of a worker loop's share. A ninth starved the handshakes (journal/retry-storm.md). */
+  private static final int NICE_VALUE = 5;
 
   /** A worker loop serves more requests than this many threads can open connections for. */
   private static final int MAX_HANDSHAKE_THREADS_PER_GROUP = 4;
@@ -50,18 +46,29 @@ public final class MerchantListener implements AutoCloseable {
    */
   private static final int WAITING_SLOT_DIVISOR = 4;
 
-  private static final AttributeKey<AddressLimiter.Slot> ADDRESS_SLOT =
-      AttributeKey.valueOf("addressSlot");
+  /** An SDK's request waits 80 s on the connection that it opened, and fails if that is closed. */
+  private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /** The newest handshake starts first, so one that waits this long exceeded the capacity. */
+  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long QUEUE_SWEEP_PERIOD_MILLIS = 100;
+
+  private final HandshakeQueue<AcceptedConnection> queue = new HandshakeQueue<>();
+  private final HandshakeMetrics metrics = new HandshakeMetrics();
   private final List<ConnectionGroup> groups;
   private final List<Handshaker> handshakers;
   private final EventLoopGroup handshakeLoops;
   private final EventLoopGroup acceptorLoop =
       new MultiThreadIoEventLoopGroup(
           1,
-          new LowPriorityThreadFactory("merchant-acceptor", ACCEPTOR_NICE_VALUE),
+          new LowPriorityThreadFactory("merchant-acceptor", NICE_VALUE),
           EpollIoHandler.newFactory());
   private final Channel serverChannel;
+  private volatile int handshakeDeficit;
+
+  /** Waiting connections that lost their slots since the last sweep. On the acceptor's loop. */
+  private int displacedCount;
 
   /** Starts to listen on {@code address}. */
   public MerchantListener(
@@ -78,10 +85,11 @@ public final class MerchantListener implements AutoCloseable {
     handshakeLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
-            new LowPriorityThreadFactory("handshake", HANDSHAKE_NICE_VALUE),
+            new LowPriorityThreadFactory("handshake", NICE_VALUE),
             EpollIoHandler.newFactory());
     handshakers =
-        Stream.generate(() -> new Handshaker(handshakeLoops.next(), tls, bytesPerThread))
+        Stream.generate(
+                () -> new Handshaker(handshakeLoops.next(), tls, bytesPerThread, queue, metrics))
             .limit(threadCount)
             .toList();
     ChannelFuture binding =
@@ -98,6 +106,21 @@ public final class MerchantListener implements AutoCloseable {
       throw new OperationException("Cannot listen for merchants on " + address, binding.cause());
     }
     serverChannel = binding.channel();
+    acceptorLoop.scheduleWithFixedDelay(
+        this::sweepQueue, 0, QUEUE_SWEEP_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Returns how many recent connections exceeded the capacity for handshakes. An older backlog does
+   * not count. Never blocks.
+   */
+  public int getHandshakeDeficit() {
+    return handshakeDeficit;
+  }
+
+  /** {@code prefix} starts the name of each metric. */
+  public void registerMetrics(PrometheusRegistry registry, String prefix) {
+    metrics.register(registry, prefix, queue::getSize);
   }
 
   public InetSocketAddress getAddress() {
@@ -113,24 +136,31 @@ public final class MerchantListener implements AutoCloseable {
   @Override
   public void close() {
     stopAccepting();
+    discardWaitingConnections(System.nanoTime());
     stopLoops();
   }
 
   /** Exempts {@code channel} from eviction, on its loop. */
   static void markAuthenticated(Channel channel) {
-    channel.attr(ADDRESS_SLOT).get().markAuthenticated();
+    AcceptedConnection.of(channel).markAuthenticated();
   }
 
-  /** Closes {@code channel} on the loop that owns it, which changes after its handshake. */
-  private static void abortChannel(Channel channel) {
-    EventLoop loop = channel.eventLoop();
-    loop.execute(() -> {
-      if (channel.eventLoop().equals(loop) && channel.isRegistered()) {
-        channel.unsafe().close(channel.voidPromise());
-      } else if (channel.isOpen()) {
-        abortChannel(channel);
-      }
-    });
+  private void sweepQueue() {
+    long nowNanos = System.nanoTime();
+    discardWaitingConnections(nowNanos - QUEUE_TIMEOUT_NANOS);
+    // At the connection limit, the queue can be too short to contain an overdue connection.
+    handshakeDeficit =
+        Math.max(
+            displacedCount,
+            queue.countAcceptedBetween(nowNanos - 2 * OVERDUE_NANOS, nowNanos - OVERDUE_NANOS));
+    displacedCount = 0;
+  }
+
+  private void discardWaitingConnections(long latestAcceptNanos) {
+    while (queue.pollOldest(latestAcceptNanos) instanceof AcceptedConnection connection) {
+      connection.discard();
+      metrics.droppedCount.increment();
+    }
   }
 
   private void stopLoops() {
@@ -140,74 +170,53 @@ public final class MerchantListener implements AutoCloseable {
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {
     private final AddressLimiter addresses = new AddressLimiter();
-    private final List<EvictableConnections> idle =
-        groups.stream().<EvictableConnections>map(ConnectionGroup::getIdleConnections).toList();
-    private final List<EvictableConnections> waiting =
-        handshakers.stream().map(Handshaker::getWaitingConnections).toList();
     private int acceptedCount;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
-      Channel channel = (Channel) accepted;
       acceptedCount++;
       ConnectionGroup selected = groups.get(Math.floorMod(acceptedCount, groups.size()));
       int maxCount = selected.getLimits().maxConnectionCount();
       int freeCount = maxCount;
+      int evictableCount = queue.getSize();
+      int pendingEvictionCount = 0;
       for (ConnectionGroup group : groups) {
         int count = group.getConnectionCount();
         freeCount -= count;
+        evictableCount += group.getIdleConnections().getCount();
+        pendingEvictionCount += group.getIdleConnections().getPendingEvictionCount();
         if (count < selected.getConnectionCount()) {
           selected = group;
         }
       }
-      InetAddress address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
       int evictableSlotCount =
-          Math.min(
-              sumCounts(idle, EvictableConnections::getCount)
-                  + sumCounts(waiting, EvictableConnections::getCount),
-              Math.ceilDiv(maxCount, EVICTABLE_SLOT_DIVISOR));
-      if (addresses.tryAddConnection(
-              address, freeCount + evictableSlotCount, () -> abortChannel(channel))
-          instanceof AddressLimiter.Slot slot) {
-        evictConnections(1 - freeCount, maxCount);
-        channel.attr(ADDRESS_SLOT).set(slot);
-        channel.closeFuture().addListener(_ -> slot.release());
-        handshakers
-            .get(Math.floorMod(acceptedCount, handshakers.size()))
-            .adoptChannel(channel, selected);
+          Math.min(evictableCount, Math.ceilDiv(maxCount, EVICTABLE_SLOT_DIVISOR));
+      AcceptedConnection connection = new AcceptedConnection((Channel) accepted, selected, queue);
+      if (connection.tryEnqueue(addresses, freeCount + evictableSlotCount)) {
+        for (int count = pendingEvictionCount; count < 1 - freeCount; count++) {
+          evictConnection(maxCount, connection.getAcceptNanos() - 1);
+        }
+        handshakers.get(Math.floorMod(acceptedCount, handshakers.size())).drainQueue();
       } else {
-        channel.unsafe().closeForcibly();
+        metrics.droppedCount.increment();
       }
     }
 
-    private void evictConnections(int excessCount, int maxCount) {
-      int pendingCount =
-          sumCounts(idle, EvictableConnections::getPendingEvictionCount)
-              + sumCounts(waiting, EvictableConnections::getPendingEvictionCount);
-      for (int count = pendingCount; count < excessCount; count++) {
-        boolean isQueueLong =
-            sumCounts(waiting, EvictableConnections::getEvictableCount)
-                > maxCount / WAITING_SLOT_DIVISOR;
-        if (isQueueLong || !tryRequestEviction(idle)) {
-          var _ = tryRequestEviction(waiting);
+    private void evictConnection(int maxCount, long latestAcceptNanos) {
+      IdleConnections idle = groups.getFirst().getIdleConnections();
+      for (ConnectionGroup group : groups) {
+        if (group.getIdleConnections().getEvictableCount() > idle.getEvictableCount()) {
+          idle = group.getIdleConnections();
         }
       }
-    }
-
-    private static boolean tryRequestEviction(List<EvictableConnections> candidates) {
-      EvictableConnections largest =
-          Collections.max(
-              candidates, Comparator.comparingInt(EvictableConnections::getEvictableCount));
-      boolean hasConnection = largest.getEvictableCount() > 0;
-      if (hasConnection) {
-        largest.requestEviction();
+      // The queue's size includes the newcomer.
+      if (idle.getEvictableCount() > 0 && queue.getSize() - 1 <= maxCount / WAITING_SLOT_DIVISOR) {
+        idle.requestEviction();
+      } else if (queue.pollOldest(latestAcceptNanos) instanceof AcceptedConnection oldest) {
+        oldest.discard();
+        metrics.droppedCount.increment();
+        displacedCount++;
       }
-      return hasConnection;
-    }
-
-    private static int sumCounts(
-        List<EvictableConnections> sets, ToIntFunction<EvictableConnections> getter) {
-      return sets.stream().mapToInt(getter).sum();
     }
 
     /** Pauses, because a failure such as EMFILE would otherwise repeat in a busy loop. */

@@ -163,6 +163,7 @@ final class ModelIngress {
   static final class EdgeLoop implements EdgeDispatcher.Host {
     final EdgeDispatcher dispatcher;
     int closeCount;
+    int handshakeDeficit;
 
     private EdgeLoop(SimulatedProcess process, int loopIndex) {
       dispatcher =
@@ -178,6 +179,11 @@ final class ModelIngress {
     @Override
     public boolean isStopping() {
       return false;
+    }
+
+    @Override
+    public int getHandshakeDeficit() {
+      return handshakeDeficit;
     }
 
     @Override

@@ -40,6 +40,42 @@ final class SlowEdgeTest {
   }
 
   @Test
+  void keepsItsMerchantsForAsLongAsATakeoversHandshakesAreOverdue() {
+    ingress.gatewayLoops.values().forEach(loops -> loops.forEach(loop -> loop.adoptView(2, "a")));
+    first.handshakeDeficit = 100;
+    ingress.startStalls("edge1", 200, 400);
+    ingress.runFor(40_000);
+    assertThat(first.closeCount).isZero();
+
+    first.handshakeDeficit = 0;
+    ingress.runFor(12_000);
+    assertThat(first.closeCount).isPositive();
+  }
+
+  @Test
+  void sendsMerchantsAwayDespiteOverdueHandshakesWithoutATakeover() {
+    first.handshakeDeficit = 100;
+    ingress.startStalls("edge1", 200, 400);
+    ingress.runFor(1_300);
+
+    assertThat(first.closeCount).isPositive();
+  }
+
+  @Test
+  void stopsSendingMerchantsAwayAtATakeover() {
+    ingress.startStalls("edge1", 200, 400);
+    ingress.runFor(3_000);
+    ingress.gatewayLoops.values().forEach(loops -> loops.forEach(loop -> loop.adoptView(2, "a")));
+    ingress.runFor(1_000);
+    int closeCount = first.closeCount;
+
+    ingress.runFor(8_000);
+
+    assertThat(first.isReady()).isTrue();
+    assertThat(first.closeCount).isPositive().isEqualTo(closeCount);
+  }
+
+  @Test
   void keepsItsMerchantsAfterASingleStall() {
     ingress.startStalls("edge1", 3_000, 60_000);
     ingress.runFor(10_000);

@@ -1,131 +1,100 @@
 package dev.lantern.gateway.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.Channel;
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** One connection arrives in each nanosecond, from 1 on. */
 final class HandshakeQueueTest {
-  private final EmbeddedChannel loopOwner = new EmbeddedChannel();
-  private final List<Channel> startedChannels = new ArrayList<>();
-  private final HandshakeQueue queue;
+  private record Connection(long getPrefix, long getAcceptNanos) implements HandshakeQueue.Entry {}
 
-  HandshakeQueueTest() {
-    loopOwner.freezeTime();
-    queue =
-        new HandshakeQueue(
-            loopOwner.eventLoop(),
-            Duration.ofMillis(1),
-            Duration.ofMillis(200),
-            startedChannels::add);
-  }
+  private final HandshakeQueue<Connection> queue = new HandshakeQueue<>();
+  private long nowNanos;
 
   @Test
   void startsAHealthCheckAheadOfAnEarlierBurst() {
-    addChannels(100);
-    runFor(10);
-    Channel healthCheck = addChannels(1).getFirst();
-    runFor(1);
+    addConnections(0, 100);
+    startHandshakes(11);
+    List<Connection> healthCheck = addConnections(0, 1);
 
-    assertThat(startedChannels).hasSize(12).endsWith(healthCheck);
+    assertThat(startHandshakes(1)).isEqualTo(healthCheck);
   }
 
   @Test
-  void closesTheChannelsThatItCannotStartInTime() {
-    List<EmbeddedChannel> channels = addChannels(300);
-    runFor(400);
+  void expiresOnlyTheConnectionsThatWereAcceptedByTheGivenTime() {
+    List<Connection> connections = addConnections(0, 3);
 
-    assertThat(startedChannels).hasSize(201).allMatch(Channel::isOpen);
-    assertThat(channels).filteredOn(Channel::isOpen).hasSize(201);
+    assertThat(queue.pollOldest(0)).isNull();
+    assertThat(queue.pollOldest(1)).isEqualTo(connections.getFirst());
+    assertThat(queue.pollOldest(1)).isNull();
+    assertThat(startHandshakes(2)).containsExactly(connections.get(2), connections.get(1));
+    assertThat(queue.pollNext()).isNull();
   }
 
   @Test
-  void evictsTheChannelThatHasWaitedLongest() {
-    List<EmbeddedChannel> channels = addChannels(4);
+  void skipsARemovedConnection() {
+    List<Connection> connections = addConnections(0, 2);
 
-    queue.requestEviction();
-    assertThat(queue.getEvictableCount()).isEqualTo(2);
-    runFor(3);
-
-    assertThat(channels.get(1).isOpen()).isFalse();
-    assertThat(startedChannels).containsExactly(channels.get(0), channels.get(3), channels.get(2));
-    assertThat(queue.getCount()).isZero();
+    assertThat(queue.tryRemove(connections.getLast())).isTrue();
+    assertThat(queue.pollNext()).isEqualTo(connections.getFirst());
+    assertThat(queue.tryRemove(connections.getFirst())).isFalse();
+    assertThat(queue.getSize()).isZero();
   }
 
   @Test
-  void skipsAChannelThatIsResetWhileItWaits() {
-    List<EmbeddedChannel> channels = addChannels(3);
-    channels.getLast().pipeline().fireExceptionCaught(new IOException("Connection reset"));
-    runFor(1);
+  void countsNeitherAnOldBacklogNorNewArrivals() {
+    addConnections(0, 100);
+    assertThat(queue.countAcceptedBetween(81, 90)).isEqualTo(10);
 
-    // Throws what has reached the end of the pipeline, where Netty would log it.
-    channels.getLast().checkException();
-    assertThat(startedChannels).containsExactly(channels.get(0), channels.get(1));
+    startHandshakes(20);
+    assertThat(queue.countAcceptedBetween(81, 90)).isZero();
   }
 
   @Test
   @ExpectedToFail("5.2, 5.10: beyond the handshake capacity, connections are closed unanswered")
   void startsEveryHandshakeOfALastingOverload() {
-    List<EmbeddedChannel> channels = new ArrayList<>();
-    for (int millis = 0; millis < 250; millis++) {
-      channels.addAll(addChannels(2));
-      runFor(1);
-    }
-    runFor(400);
+    for (int step = 0; step < 250; step++) {
+      addConnections(0, 2);
+      startHandshakes(1);
 
-    assertThat(channels).allMatch(Channel::isOpen);
+      assertThat(queue.pollOldest(nowNanos - 400)).isNull();
+    }
   }
 
   @Test
   void startsTheHandshakeOfAnotherAddressDuringAFlood() {
-    addChannels(2);
-    Channel merchant =
-        new EmbeddedChannel() {
-          @Override
-          protected SocketAddress remoteAddress0() {
-            return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 1);
-          }
-        };
-    queue.addChannel(merchant);
-    for (int millis = 0; millis < 250; millis++) {
-      addChannels(2);
-      runFor(1);
+    addConnections(0, 2);
+    Connection merchant = addConnections(1, 1).getFirst();
+    List<Connection> started = new ArrayList<>();
+    for (int step = 0; step < 6; step++) {
+      addConnections(0, 2);
+      started.addAll(startHandshakes(1));
     }
 
-    assertThat(startedChannels).contains(merchant);
+    assertThat(started).contains(merchant);
   }
 
   @Test
   void startsNewHandshakesPromptlyThroughoutAnOverload() {
-    for (int millis = 0; millis < 500; millis++) {
-      Channel newest = addChannels(2).getLast();
-      runFor(1);
+    for (int step = 0; step < 500; step++) {
+      Connection newest = addConnections(0, 2).getLast();
 
-      assertThat(startedChannels.getLast()).isSameAs(newest);
+      assertThat(queue.pollNext()).isEqualTo(newest);
     }
   }
 
-  private List<EmbeddedChannel> addChannels(int count) {
-    List<EmbeddedChannel> channels = Stream.generate(EmbeddedChannel::new).limit(count).toList();
-    channels.forEach(queue::addChannel);
-    return channels;
+  private List<Connection> addConnections(long prefix, int count) {
+    List<Connection> connections =
+        Stream.generate(() -> new Connection(prefix, ++nowNanos)).limit(count).toList();
+    connections.forEach(queue::addConnection);
+    return connections;
   }
 
-  private void runFor(int millis) {
-    for (int step = 0; step < millis; step++) {
-      loopOwner.advanceTimeBy(1, MILLISECONDS);
-      loopOwner.runPendingTasks();
-    }
+  private List<Connection> startHandshakes(int count) {
+    return Stream.generate(queue::pollNext).limit(count).toList();
   }
 }

@@ -25,6 +25,21 @@ final class LowPriorityThreadFactoryTest {
     assertThat(readNiceValue()).isEqualTo(ownValue);
   }
 
+  @Test
+  void lowersARunningThreadByItsName() throws Exception {
+    int ownValue = readNiceValue();
+    FutureTask<Integer> task =
+        new FutureTask<>(() -> {
+          ThreadPriorities.lowerThreads("renice-", MAX_NICE_VALUE);
+          return readNiceValue();
+        });
+
+    Thread.ofPlatform().name("renice-target").start(task);
+
+    assertThat(task.get()).isEqualTo(MAX_NICE_VALUE);
+    assertThat(readNiceValue()).isEqualTo(ownValue);
+  }
+
   private static int readNiceValue() throws IOException {
     String status = Files.readString(Path.of("/proc/thread-self/stat"));
     return Integer.parseInt(
