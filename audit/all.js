@@ -56,6 +56,10 @@ const SCENARIOS = {
       "--rate 250 --checkout-rate 25 --episodes spread,power,cut-witness,isolated-site,cut-sites,erasure",
     upOptions: "--erasure-seconds 120 --witness-layout spread",
   },
+  "lost-payout": {
+    coreCount: 5,
+    runOptions: "--rate 100 --checkout-rate 10 --episodes lost-payout",
+  },
   contract: { coreCount: 3 },
 };
 

@@ -138,13 +138,14 @@ function printCheckoutCases() {
 
 function checkCheckoutsAndMoney() {
   printCheckoutCases();
-  for (const [name, { types, findViolation }] of Object.entries(CHECKOUT_CHECKS)) {
+  for (const [name, { types, isForGap, findViolation }] of Object.entries(CHECKOUT_CHECKS)) {
     if (name === "redaction-reaches-files" && checkouts.every((c) => !c.storedCopies.length)) {
       console.log(`skip ${name}: the run has found no data in any file`);
       continue;
     }
-    const subjects = checkouts.filter(({ type }) => types.includes(type));
-    runCheck(name, subjects, findViolation, ({ firstAmount }) => `amount ${firstAmount}`);
+    const subjects = checkouts.filter((c) => types.includes(c.type) && !c.isInGap === !isForGap);
+    if (subjects.length === 0) console.log(`skip ${name}: the run has no such case`);
+    else runCheck(name, subjects, findViolation, ({ firstAmount }) => `amount ${firstAmount}`);
   }
   for (const [name, findViolation] of Object.entries(MONEY_CHECKS)) {
     runCheck(name, finances, findViolation, ({ merchant }) => merchant);

@@ -6,7 +6,8 @@ import { isConclusive } from "./checkouts.js";
  * @typedef {import("./checkouts.js").Call} Call
  * @typedef {import("./record.js").RecordedCheckout} RecordedCheckout
  * @typedef {{types: RecordedCheckout["type"][],
- *   findViolation: (checkout: RecordedCheckout) => string | undefined}} CheckoutCheck
+ *   isForGap?: boolean, findViolation: (checkout: RecordedCheckout) => string | undefined}} CheckoutCheck
+ *   A checkout in the gap of a restore has only the check with `isForGap`
  */
 
 const MAX_PENDING_MS = 600_000;
@@ -93,7 +94,7 @@ export const CHECKOUT_CHECKS = {
       const isCanceled = Boolean(findSuccess(checkout, /^cancel$/));
       const hasFailedCapture = selectCalls(checkout, /^capture$/).some((c) => c.status === 402);
       // The retry of a confirmation without a key is another request, and hides the first outcome.
-      const hasHiddenOutcome = confirmations.some((call) => !call.hasKey && !isConclusive(call));
+      const hasHiddenOutcome = confirmations.some((call) => !call.key && !isConclusive(call));
       const isPaid = status === "succeeded";
       const isValid =
         approvedCount <= 1 &&
@@ -127,10 +128,10 @@ export const CHECKOUT_CHECKS = {
     types: ["two-step"],
     findViolation(checkout) {
       const calls = selectCalls(checkout, /^confirm-/);
-      const decidedKeys = calls.filter((c) => c.hasKey && [200, 402].includes(c.status));
+      const decidedKeys = calls.filter((c) => c.key && [200, 402].includes(c.status));
       const allowedCount =
         countDistinct(decidedKeys.map(({ action }) => action)) +
-        calls.filter((call) => !call.hasKey && call.status !== 400).length;
+        calls.filter((call) => !call.key && call.status !== 400).length;
       const attemptCount = countDistinct(
         selectEvents(checkout, "authorization").map(({ reference }) => reference),
       );
@@ -148,6 +149,28 @@ export const CHECKOUT_CHECKS = {
         const standingCount = countStandingApprovals(checkout, amount);
         if (settledCount !== expectedCount || standingCount !== expectedCount) {
           return `${action} has ${standingCount} approvals and settled ${settledCount} times, expected ${expectedCount}`;
+        }
+      }
+    },
+  },
+
+  "gap-keeps-checkouts": {
+    types: ["two-step", "saved-card", "dispute"],
+    isForGap: true,
+    findViolation(checkout) {
+      const payments =
+        checkout.type === "two-step"
+          ? [checkout.calls]
+          : groupByAction(checkout.calls.filter(({ amount }) => amount));
+      for (const calls of payments) {
+        const [{ action, amount }] = calls;
+        const settledCount = selectEvents(checkout, "settled", amount).length;
+        const isPaid = calls.some(
+          ({ objectStatus, error }) =>
+            objectStatus === "succeeded" || error?.startsWith("request_already_succeeded"),
+        );
+        if (settledCount !== Number(isPaid)) {
+          return `${action} settled ${settledCount} times, expected ${Number(isPaid)}`;
         }
       }
     },
@@ -199,7 +222,7 @@ export const CHECKOUT_CHECKS = {
     findViolation(checkout) {
       // A replay omits what a detachment or a redaction has erased since.
       const erasedAt = selectCalls(checkout, DETACHMENTS)[0]?.sentAt ?? Infinity;
-      for (const calls of groupByAction(checkout.calls.filter(({ hasKey }) => hasKey))) {
+      for (const calls of groupByAction(checkout.calls.filter(({ key }) => key))) {
         const finals = calls.filter(({ status }) => [200, 402].includes(status));
         const unerased = finals.filter(({ receivedAt }) => receivedAt < erasedAt);
         if (

@@ -44,6 +44,8 @@ const TWO_STEP_MUTATIONS = [
     (c) => copyEvent(c, "authorization", { approved: true, transaction_id: "stray" }),
   ],
   ["intent-paid-at-most-once", (c) => c.calls.forEach((call) => (call.status = 400))],
+  ["gap-keeps-checkouts", (c) => copyEvent(c, "settled", {})],
+  ["gap-keeps-checkouts", (c) => removeEvents(c, "settled")],
   ["confirmation-charges-last-update", (c) => copyCall(c, /^create$/, { action: "update" })],
   [
     "one-attempt-for-each-confirmation",
@@ -131,7 +133,7 @@ export function findUndetectedCheckoutMutations(checkouts, finances) {
     (c) =>
       findSuccess(c, /^final-read$/)?.objectStatus === "succeeded" &&
       !findSuccess(c, /^update$/) &&
-      c.calls.every(({ action, hasKey }) => hasKey || action.endsWith("read")),
+      c.calls.every(({ action, key }) => key || action.endsWith("read")),
   );
   const redactions = checkouts.filter(
     (c) => findSuccess(c, /^renew$/) && findSuccess(c, /^read-redacted$/),

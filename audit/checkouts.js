@@ -8,7 +8,7 @@ import { reportFailure } from "./cluster.js";
 /**
  * One request and its response. `action` names the request within its checkout, and is the same
  * for its retries. `showsMarker` means that the response has the checkout's personal data.
- * @typedef {{action: string, hasKey: boolean, amount?: number, sentAt: number, receivedAt: number,
+ * @typedef {{action: string, key?: string, chargeId?: string, amount?: number, sentAt: number, receivedAt: number,
  *   status: number, site?: string, epoch?: number, id?: string, objectAmount?: number,
  *   objectStatus?: string, listedIds?: string[], error?: string,
  *   showsMarker: boolean, bodyHash: string}} Call
@@ -95,7 +95,7 @@ class CheckoutClient {
    * @param {boolean} bypassesEdge
    */
   async #sendCall(action, path, { body, method, amount, hasKey = true }, bypassesEdge) {
-    const key = hasKey ? `${action}-${this.amount}` : undefined;
+    const key = hasKey && body !== undefined ? `${action}-${this.amount}` : undefined;
     const sentAt = Date.now();
     const request = { merchant: this.#merchant, path, key, body, method };
     const response = await this.#client.sendRequest(request, bypassesEdge);
@@ -104,7 +104,8 @@ class CheckoutClient {
     /** @type {Call} */
     const call = {
       action,
-      hasKey: hasKey && body !== undefined,
+      key,
+      chargeId: object.latest_charge?.id ?? object.latest_charge ?? undefined,
       amount,
       sentAt,
       receivedAt: Date.now(),
@@ -257,6 +258,8 @@ const PROCEDURES = {
 };
 
 export class CheckoutTraffic {
+  /** @type {Checkout[]} */
+  checkouts = [];
   /** @type {Promise<void>[]} */
   #tasks = [];
   /** @type {NodeJS.Timeout | undefined} */
@@ -294,6 +297,7 @@ export class CheckoutTraffic {
   async #runCheckout(sequence) {
     const type = Math.random() < 0.05 ? "dispute" : sequence % 3 ? "two-step" : "saved-card";
     const client = new CheckoutClient(this.#client, type, sequence);
+    this.checkouts.push(client.checkout);
     await PROCEDURES[type](client);
     appendFileSync(this.#outputFile, `${JSON.stringify(client.checkout)}\n`);
   }

@@ -72,6 +72,36 @@ const definePowerEpisode = (name, targets) =>
     [`restore-power ${targets}`, "restart all"],
   );
 
+/**
+ * @param {string} name
+ * @param {string[]} gapSteps what happens after the archive's end
+ * @returns {Episode}
+ */
+const defineRestoreEpisode = (name, gapSteps) => ({
+  ...defineEpisode(
+    name,
+    [
+      "pause-arrivals",
+      "kill all",
+      "record-gap",
+      "wipe all",
+      "restore",
+      "review-gap",
+      "resume-arrivals",
+    ],
+    [],
+  ),
+  preparations: [
+    "backup",
+    "start-archiver",
+    "wait-for-close",
+    "sleep 5000",
+    "kill-archiver",
+    ...gapSteps,
+  ],
+  stopsPayments: true,
+});
+
 const ACQUIRER_REFUSALS = [
   "acquirer all reject --calls authorize,capture,refund,inquire,reverse --percent 3",
   "acquirer all server-error --percent 3",
@@ -178,30 +208,12 @@ export const EPISODES = {
       preparations: ["wait-for-drain -6000", "acquirer e duplicate-requests"],
     },
   ],
-  restore: [
+  restore: [defineRestoreEpisode("restore-from-backup", ["sleep 2000"])],
+  // This needs --checkout-rate. The bank has executed a run that the restore loses.
+  "lost-payout": [
     {
-      ...defineEpisode(
-        "restore-from-backup",
-        [
-          "pause-arrivals",
-          "kill all",
-          "record-gap",
-          "wipe all",
-          "restore",
-          "review-gap",
-          "resume-arrivals",
-        ],
-        [],
-      ),
-      preparations: [
-        "backup",
-        "start-archiver",
-        "wait-for-close",
-        "sleep 5000",
-        "kill-archiver",
-        "sleep 2000",
-      ],
-      stopsPayments: true,
+      ...defineRestoreEpisode("restore-before-payout", ["wait-for-close", "wait-for-payout"]),
+      repairs: ["wait-for-payout"],
     },
   ],
   // These need --checkout-rate.

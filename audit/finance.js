@@ -56,7 +56,7 @@ export class Finance {
     const fetchLastId = async () => (await client.fetchDocument(request)).data[0]?.id;
     const previousId = await fetchLastId();
     let hasEnded = false;
-    this.#runningPayout = this.#payBalances().finally(() => (hasEnded = true));
+    this.#runningPayout = this.payBalances().finally(() => (hasEnded = true));
     this.#runningPayout.catch(() => undefined);
     while (!hasEnded && (await fetchLastId()) === previousId) await sleep(5);
   }
@@ -89,12 +89,12 @@ export class Finance {
       await sleep(1000);
       books = await this.#fetchBooks(disputedMerchants);
     }
-    await this.#payBalances();
+    await this.payBalances();
     for (const line of await this.#fetchBooks(merchants)) this.#appendLine("books.jsonl", line);
   }
 
   /** Repeats the command until it succeeds. The bank gets each file as soon as a command has ended. */
-  #payBalances() {
+  payBalances() {
     const { cluster } = this.#recorder;
     return this.#recorder.recordInterval({ type: "payout", name: "" }, () =>
       waitUntil("lantern payout run succeeds", PAYOUT_TIMEOUT_MS, async () => {

@@ -8,13 +8,11 @@ import { calculateFee } from "./finance.js";
  *   transfers: Transfer[], returns: Transfer[]}} Finances
  */
 
-/** The effect of each kind of an acquirer's record on the merchant's balance. */
-const BALANCE_EFFECTS = /** @type {Record<string, (amount: number) => number>} */ ({
-  settled: (amount) => amount - calculateFee(amount),
-  refund_settled: (amount) => -amount,
-  dispute: (amount) => -amount,
-  dispute_reversal: (amount) => amount,
-});
+/**
+ * The sign with which each kind of an acquirer's record changes the merchant's balance.
+ * @type {Record<string, number>}
+ */
+const BALANCE_SIGNS = { settled: 1, refund_settled: -1, dispute: -1, dispute_reversal: 1 };
 
 /** @param {number[]} values */
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
@@ -22,9 +20,19 @@ const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 /** @param {Transfer[]} transfers */
 const sumTransfers = (transfers) => sumValues(transfers.map(({ amount }) => amount));
 
+/**
+ * A payment that an operator adopts after a restore has no fee.
+ * @param {Finances["events"]} events
+ */
+const sumFees = (events) =>
+  sumValues(
+    events.map((e) => (e.event === "settled" && !e.isAdopted ? calculateFee(e.amount) : 0)),
+  );
+
 /** @param {Finances["events"]} events */
 const sumEffects = (events) =>
-  sumValues(events.map(({ event, amount }) => BALANCE_EFFECTS[event]?.(amount) ?? 0));
+  sumValues(events.map(({ event, amount }) => (BALANCE_SIGNS[event] ?? 0) * amount)) -
+  sumFees(events);
 
 /** @param {{amount: number, status: string}[]} items */
 const describeItems = (items) =>
@@ -38,9 +46,7 @@ const describeItems = (items) =>
  * @param {Finances} finances
  */
 export const sumDeductions = ({ events, transfers, returns }) =>
-  sumValues(events.map(({ event, amount }) => (event === "settled" ? calculateFee(amount) : 0))) +
-  sumTransfers(transfers) -
-  sumTransfers(returns);
+  sumFees(events) + sumTransfers(transfers) - sumTransfers(returns);
 
 /** @type {Record<string, (finances: Finances) => string | undefined>} */
 export const MONEY_CHECKS = {

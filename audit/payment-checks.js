@@ -171,16 +171,17 @@ export const PAYMENT_CHECKS = {
 
   "gap-keeps-approvals"(payment) {
     if (!payment.isInGap) return;
-    const approvals = getExchanges(payment, "payment").filter((e) => e.status === 200);
-    const expected = [...new Set(approvals.map((e) => [e.id, e.merchant, e.key].join()))].join();
     const rows = payment.rows.filter((row) => row.outcome === "approved");
-    // An authorization that was also canceled in the gap leaves nothing to adopt.
-    if (
-      rows.length === 0 &&
-      countApprovedKeys(payment, "cancel") > 0 &&
-      getEvents(payment, "reversal").length > 0
-    )
-      return;
+    // An authorization that was also canceled in the gap leaves nothing to adopt, and loses its key.
+    const cancellation = getExchanges(payment, "cancel").find((e) => e.status === 200);
+    const isLost = (/** @type {Exchange} */ { id }) =>
+      id === cancellation?.id &&
+      getEvents(payment, "reversal").length > 0 &&
+      !rows.some((row) => row.id === id);
+    const approvals = getExchanges(payment, "payment").filter(
+      (e) => e.status === 200 && !isLost(e),
+    );
+    const expected = [...new Set(approvals.map((e) => [e.id, e.merchant, e.key].join()))].join();
     const actual = rows.map((row) => [row.id, row.merchant_id, row.idempotency_key]).join();
     if (rows.length > 1 || actual !== expected) {
       return `the ledger approves [${actual}], and the responses [${expected}]`;

@@ -19,7 +19,7 @@ import { parseJsonLines } from "./cluster.js";
  *   currency: string, outcome: string, epoch: number, acquirer: string, reference: string}} LedgerRow
  * @typedef {{event: string, acquirer: string, transaction_id?: string, reference?: string,
  *   amount: number, approved?: boolean, matched?: boolean, fault?: string,
- *   received_at_ms: number}} AcquirerEvent
+ *   received_at_ms: number, isAdopted?: boolean}} AcquirerEvent
  * @typedef {{type: "step" | "episode" | "outage" | "recovery" | "drain" | "close" | "cutoff" | "gap" |
  *   "payout", name: string,
  *   startedAt: number, endedAt: number, keepsEpoch?: boolean, failedEdges?: string[]}} TimelineEntry
@@ -28,7 +28,7 @@ import { parseJsonLines } from "./cluster.js";
  *   deliveries?: Delivery[], isInGap?: boolean}} Payment `deliveries` is absent unless the merchant
  *   has a webhook endpoint. `isInGap` means that a restore may have lost one of its operations.
  * @typedef {import("./checkouts.js").Checkout & {events: AcquirerEvent[],
- *   storedCopies: import("./stored-data.js").StoredCopy[]}} RecordedCheckout
+ *   storedCopies: import("./stored-data.js").StoredCopy[], isInGap?: boolean}} RecordedCheckout
  * @typedef {{payments: Payment[], timeline: TimelineEntry[], inquiryTimes: number[],
  *   checkouts: RecordedCheckout[], finances: import("./money-checks.js").Finances[],
  *   accounts: import("./accounts.js").Account[], lists: import("./lists.js").List[]}} RunRecord
@@ -100,7 +100,15 @@ function readFinances(directory, sources) {
   for (const books of readOptionalLines(directory, "books.jsonl")) {
     finances.set(books.merchant, { ...books, events: [], transfers: [], returns: [] });
   }
-  for (const { merchant, events } of sources) finances.get(merchant)?.events.push(...events);
+  const adoptions = readOptionalLines(directory, "adopted-payments.jsonl");
+  const adoptedAmounts = new Set(adoptions.map(({ amount }) => amount));
+  for (const { merchant, events } of sources) {
+    for (const event of events) {
+      finances
+        .get(merchant)
+        ?.events.push({ ...event, isAdopted: adoptedAmounts.has(event.amount) });
+    }
+  }
   for (const name of /** @type {const} */ (["transfers", "returns"])) {
     for (const transfer of readOptionalLines(directory, `${name}.jsonl`)) {
       const recipient = finances.get(transfer.merchant);
@@ -233,6 +241,11 @@ export async function readRecord(directory) {
       payment.isInGap ||= groupByKey(payment)
         .map(getOpenInterval)
         .some(({ startedAt, endedAt }) => startedAt <= gap.endedAt && endedAt >= gap.startedAt);
+    }
+    for (const checkout of checkouts.values()) {
+      checkout.isInGap ||=
+        checkout.calls.some(({ sentAt }) => sentAt <= gap.endedAt) &&
+        checkout.calls.some(({ receivedAt }) => receivedAt >= gap.startedAt);
     }
   }
   const [accounts, lists] = ["accounts.jsonl", "lists.jsonl"].map((name) =>

@@ -102,6 +102,10 @@ export class Recorder {
     this.#checkouts.startArrivals();
   }
 
+  listCheckouts() {
+    return this.#checkouts?.checkouts ?? [];
+  }
+
   pauseArrivals() {
     this.sendCommand("pause-arrivals");
     this.#checkouts?.stopArrivals();

@@ -72,41 +72,34 @@ export class Backup {
     });
   }
 
-  /** Adopts what a merchant was told is approved, voids the rest, and releases the hold. */
-  async reviewGap() {
+  /**
+   * Adopts what a merchant was told is approved, voids the rest, and releases the hold.
+   * @param {import("./checkouts.js").Checkout[]} checkouts
+   */
+  async reviewGap(checkouts) {
     const cluster = this.#cluster;
     const gapFile = join(this.#directory, "gap.jsonl");
     await cluster.runCommand("settlement reconcile", "", gapFile);
     const gap = parseJsonLines(readFileSync(gapFile, "utf8")).filter((item) =>
       ["unknown_reference", "unrecorded_capture"].includes(item.verdict),
     );
-    /** @type {Map<string | undefined, import("./record.js").Exchange>} */
-    const approvalsById = new Map();
-    /** @type {Map<number, string | undefined>} */
-    const paymentIdsByAmount = new Map();
-    /** @type {Set<string | undefined>} */
-    const failedIds = new Set();
-    await readExchanges(this.#directory, (exchange) => {
-      if (exchange.status === 402) failedIds.add(exchange.id);
-      if (exchange.status !== 200 || !["payment", "refund"].includes(exchange.kind)) return;
-      approvalsById.set(exchange.id, exchange);
-      if (exchange.kind === "payment") paymentIdsByAmount.set(exchange.amount, exchange.id);
-    });
+    const { paymentsById, refundsByAmount, failedIds } = await this.#readResponses(checkouts);
     const adoptions = [];
     const voidIds = [];
-    for (const { exception_id: id, object_id: objectId, verdict } of gap) {
-      const approval = approvalsById.get(objectId);
+    let adoptedPayments = "";
+    for (const { exception_id: id, object_id: objectId, verdict, transaction } of gap) {
+      const { kind, amount } = transaction;
+      const fields = kind === "refund" ? refundsByAmount.get(amount) : paymentsById.get(objectId);
       if (verdict === "unrecorded_capture") {
         adoptions.push({ id });
-      } else if (approval?.kind === "refund") {
-        const payment = paymentIdsByAmount.get(approval.amount);
-        adoptions.push({ id, payment, idempotency_key: approval.key });
-      } else if (approval) {
-        adoptions.push({ id, merchant: approval.merchant, idempotency_key: approval.key });
+      } else if (fields) {
+        adoptions.push({ id, ...fields });
+        if (kind !== "refund") adoptedPayments += `${JSON.stringify({ amount })}\n`;
       } else {
         voidIds.push(id);
       }
     }
+    writeFileSync(join(this.#directory, "adopted-payments.jsonl"), adoptedPayments);
     // A refund's payment may be in the gap too.
     adoptions.sort((a, b) => Number("payment" in a) - Number("payment" in b));
     logProgress(`The gap has ${adoptions.length} items to adopt and ${voidIds.length} to void`);
@@ -120,6 +113,45 @@ export class Backup {
       // The merchants' open operations cannot finish during the hold.
       await cluster.runCommand("cluster release-hold", "--reason audit");
     }
+  }
+
+  /**
+   * Returns the fields with which to adopt each payment and refund that a merchant holds. A refund
+   * that was deferred has another id at its acquirer, so refunds are matched by amount.
+   * @param {import("./checkouts.js").Checkout[]} checkouts
+   */
+  async #readResponses(checkouts) {
+    /** @type {Map<string | undefined, object>} */
+    const paymentsById = new Map();
+    /** @type {Map<number, object>} */
+    const refundsByAmount = new Map();
+    /** @type {Map<number, string | undefined>} */
+    const paymentIdsByAmount = new Map();
+    /** @type {Set<string | undefined>} */
+    const failedIds = new Set();
+    await readExchanges(this.#directory, ({ kind, status, id, amount, merchant, key, manual }) => {
+      if (status === 402) failedIds.add(id);
+      if (status === 200 && kind === "payment") {
+        paymentIdsByAmount.set(amount, id);
+        paymentsById.set(id, { merchant, idempotency_key: key, sale: !manual });
+      } else if (status === 200 && kind === "refund") {
+        const payment = paymentIdsByAmount.get(amount);
+        refundsByAmount.set(amount, { payment, refund: id, idempotency_key: key });
+      }
+    });
+    for (const { merchant, calls } of checkouts) {
+      for (const { action, status, id, key, chargeId, objectStatus } of calls) {
+        if (status !== 200 || !chargeId || /read|capture|cancel/.test(action)) continue;
+        const objectId = chargeId.replace("ch_", "pi_");
+        paymentsById.set(objectId, {
+          merchant,
+          idempotency_key: key,
+          sale: objectStatus === "succeeded",
+          payment_intent: id === objectId ? undefined : id,
+        });
+      }
+    }
+    return { paymentsById, refundsByAmount, failedIds };
   }
 
   /** @param {Set<string | undefined>} failedIds the objects that a merchant saw fail */

@@ -30,6 +30,7 @@ export class StepRunner {
       wipe: (target) => disks.wipe(target),
       "wait-for-close": () => recorder.closeBatches(),
       "start-payout": () => finance.startPayoutRun(),
+      "wait-for-payout": () => finance.payBalances(),
       "kill-payout": () => finance.killPayoutCommand(),
       "return-payout": () => finance.returnPayout(),
       "search-files": (deadlineMs) =>
@@ -68,7 +69,7 @@ export class StepRunner {
         recorder.appendToTimeline({ type: "gap", name: "", startedAt, endedAt });
       },
       restore: () => backup.restoreCluster(),
-      "review-gap": () => backup.reviewGap(),
+      "review-gap": () => backup.reviewGap(recorder.listCheckouts()),
     };
   }
 
