@@ -53,7 +53,7 @@ const SCENARIOS = {
   "power-spread": {
     coreCount: 8,
     runOptions:
-      "--rate 250 --checkout-rate 25 --episodes spread,power,cut-witness,isolated-site,cut-sites,erasure",
+      "--rate 250 --checkout-rate 25 --episodes spread,power,disk-errors,cut-witness,cut-sites,erasure",
     upOptions: "--erasure-seconds 120 --witness-layout spread",
   },
   "lost-payout": {

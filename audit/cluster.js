@@ -1,7 +1,7 @@
 // A cluster as an outside test sees it: the lantern command and cluster.json.
 import { spawn } from "node:child_process";
 import { closeSync, openSync, readFileSync } from "node:fs";
-import { join } from "node:path";
+import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
@@ -56,6 +56,18 @@ export async function waitUntil(description, timeoutMs, isSatisfied) {
   }
 }
 
+/**
+ * Returns an empty string if no process has `pid`.
+ * @param {number} pid
+ */
+function readCommandLine(pid) {
+  try {
+    return readFileSync(`/proc/${pid}/cmdline`, "utf8");
+  } catch {
+    return "";
+  }
+}
+
 export class Cluster {
   /**
    * @param {string} path a sandbox's directory, or a deployment's configuration file
@@ -92,9 +104,9 @@ export class Cluster {
     let stderr = "";
     child.stdout?.on("data", (chunk) => (stdout += chunk));
     child.stderr?.on("data", (chunk) => (stderr += chunk));
-    return new Promise((resolve, reject) => {
+    return new Promise((onExit, reject) => {
       child.on("error", reject);
-      child.on("close", (exitCode) => resolve({ exitCode, stdout, stderr }));
+      child.on("close", (exitCode) => onExit({ exitCode, stdout, stderr }));
     });
   }
 
@@ -156,7 +168,10 @@ export class Cluster {
    * @param {NodeJS.Signals} signal
    */
   signalNodes(targets, signal) {
-    this.selectNodes(targets).forEach(({ pid }) => process.kill(pid, signal));
+    for (const { pid } of this.selectNodes(targets)) {
+      // A node may have exited, and another process may have its pid.
+      if (readCommandLine(pid).includes(resolve(this.path))) process.kill(pid, signal);
+    }
   }
 
   /** @returns {import("./merchant-client.js").Target} */

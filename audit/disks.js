@@ -100,6 +100,14 @@ export class Disks {
    */
   async cutPower(targets) {
     this.#cluster.signalNodes(targets, "SIGSTOP");
+    await this.failDisks(targets);
+  }
+
+  /**
+   * The nodes keep running, and get EIO from their disks until `restorePower`.
+   * @param {string} targets
+   */
+  async failDisks(targets) {
     await Promise.all(this.#selectDisks(targets).map((disk) => disk.cutPower()));
   }
 

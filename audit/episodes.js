@@ -72,6 +72,13 @@ const definePowerEpisode = (name, targets) =>
     [`restore-power ${targets}`, "restart all"],
   );
 
+/** @type {typeof definePowerEpisode} */
+const defineDiskErrorEpisode = (name, targets) => ({
+  ...definePowerEpisode(name, targets),
+  name: `disk-errors-${name}`,
+  faults: [`fail-disks ${targets}`],
+});
+
 /**
  * @param {string} name
  * @param {string[]} gapSteps what happens after the archive's end
@@ -244,6 +251,14 @@ export const EPISODES = {
       ],
       ["restore-power ACTIVE", "restart all"],
     ),
+  ],
+  // These need what disks.js needs.
+  "disk-errors": [
+    defineDiskErrorEpisode("active", "ACTIVE"),
+    {
+      ...defineDiskErrorEpisode("nodes", "ACTIVE-store-1 witness-1 log-replica-1"),
+      keepsEpoch: true,
+    },
   ],
   // This needs --witness-layout spread. The edges stand for others outside the third location.
   spread: [

@@ -90,7 +90,7 @@ mkdirSync(directory);
 if (options["old-launcher"]) installOldRelease(directory, options["old-launcher"]);
 try {
   await cluster.runCommand("dev up", upArguments.join(" "));
-  if (episodes.some(({ faults }) => faults.some((step) => step.startsWith("cut-power")))) {
+  if (episodes.some(({ faults }) => faults.some((step) => /^(cut-power|fail-disks)/.test(step)))) {
     await cluster.runCommand("dev down");
     await disks.moveData(join(directory, "disks"));
     await cluster.runCommand("dev up");

@@ -26,6 +26,7 @@ export class StepRunner {
       sigkill: (targets) => cluster.signalNodes(targets, "SIGKILL"),
       sigstop: (targets) => cluster.signalNodes(targets, "SIGSTOP"),
       "cut-power": (targets) => disks.cutPower(targets),
+      "fail-disks": (targets) => disks.failDisks(targets),
       "restore-power": (targets) => disks.restorePower(targets),
       wipe: (target) => disks.wipe(target),
       "wait-for-close": () => recorder.closeBatches(),
