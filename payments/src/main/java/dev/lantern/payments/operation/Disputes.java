@@ -52,9 +52,10 @@ public final class Disputes {
    */
   public static boolean changesStatus(
       DisputeNotice current, DisputeNotice notice, boolean isSuperseded) {
-    return isClosing(current) && isClosing(notice)
-        ? !isSuperseded && notice.getStatus() != current.getStatus()
-        : notice.getStatusValue() > current.getStatusValue();
+    if (isClosing(current) && isClosing(notice)) {
+      return !isSuperseded && notice.getStatus() != current.getStatus();
+    }
+    return notice.getStatusValue() > current.getStatusValue();
   }
 
   /** Returns the captured amount that neither a refund nor a dispute has returned; at least 0. */

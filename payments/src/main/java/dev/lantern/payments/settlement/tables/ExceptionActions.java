@@ -20,6 +20,15 @@ public final class ExceptionActions {
     if (exception.getIsClosed()) {
       return List.of();
     }
+    if (!exception.getWithholdsFunds()) {
+      return listActionsOfKind(exception);
+    }
+    return exception.getKey().getKind() == ExceptionKind.MISSING_FROM_REPORT
+        ? List.of(Action.RESUBMIT, Action.MARK_APPROVED, Action.MARK_FAILED)
+        : List.of(Action.MARK_APPROVED, Action.MARK_FAILED);
+  }
+
+  private static List<Action> listActionsOfKind(SettlementException exception) {
     ExceptionKind kind = exception.getKey().getKind();
     Remedy remedy = exception.getRemedy();
     if (kind == ExceptionKind.REFUND_UNRESOLVED) {
@@ -27,11 +36,6 @@ public final class ExceptionActions {
     }
     if (isSuspension(kind)) {
       return List.of(Action.RESUBMIT, Action.MARK_FAILED);
-    }
-    if (exception.getWithholdsFunds()) {
-      return kind == ExceptionKind.MISSING_FROM_REPORT
-          ? List.of(Action.RESUBMIT, Action.MARK_APPROVED, Action.MARK_FAILED)
-          : List.of(Action.MARK_APPROVED, Action.MARK_FAILED);
     }
     if (kind == ExceptionKind.MISSING_FROM_REPORT || kind == ExceptionKind.UNMATCHED_DISPUTE) {
       return List.of(Action.RESUBMIT);
