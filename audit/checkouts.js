@@ -95,7 +95,7 @@ class CheckoutClient {
    * @param {boolean} bypassesEdge
    */
   async #sendCall(action, path, { body, method, amount, hasKey = true }, bypassesEdge) {
-    const key = hasKey && body !== undefined ? `${action}-${this.amount}` : undefined;
+    const key = hasKey && (body !== undefined || method) ? `${action}-${this.amount}` : undefined;
     const sentAt = Date.now();
     const request = { merchant: this.#merchant, path, key, body, method };
     const response = await this.#client.sendRequest(request, bypassesEdge);

@@ -11,6 +11,7 @@ import { text } from "node:stream/consumers";
 import { after, before, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster, parseJsonLines, waitUntil } from "./cluster.js";
+import { HOSTS } from "./payment-checks.js";
 
 const BASE_PORT = Number(process.env.BASE_PORT ?? 9000);
 const ACQUIRERS = ["a", "b", "c", "d", "e", "f"];
@@ -387,13 +388,16 @@ describe("a default sandbox", () => {
         approved: "boolean",
       },
       batch_closed: {},
+      capture: { original_transaction_id: "string", amount: "number", approved: "boolean" },
       inquiry: { rate_limited: "boolean" },
       reversal: { matched: "boolean" },
       settled: { transaction_id: "string", amount: "number" },
     };
     const events = await readRows("dev acquirer-log");
     const names = new Set(events.map((event) => event.event));
-    assert.deepEqual([...names].sort(), Object.keys(shapes));
+    const hasHostSale = events.some((e) => e.event === "settled" && HOSTS.includes(e.acquirer));
+    const expectedNames = Object.keys(shapes).filter((name) => name !== "capture" || hasHostSale);
+    assert.deepEqual([...names].sort(), expectedNames);
     for (const event of events) {
       const shape = { acquirer: "string", received_at_ms: "number", ...shapes[event.event] };
       const types = Object.keys(shape).map((name) => typeof event[name]);

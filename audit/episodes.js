@@ -269,7 +269,10 @@ export const EPISODES = {
   ],
   // This needs --checkout-rate and --erasure-seconds 120.
   erasure: [
-    { ...defineToleratedEpisode("search-files", [], []), preparations: ["search-files 120000"] },
+    {
+      ...defineToleratedEpisode("search-files", [], []),
+      preparations: ["search-files 120000", "check-erasure"],
+    },
   ],
   combined: [
     defineEpisode(

@@ -116,10 +116,8 @@ export class MerchantClient {
     const { merchant, path, key, body, method = body === undefined ? "GET" : "POST" } = request;
     /** @type {Record<string, string>} */
     const headers = { authorization: `Bearer ${merchant.api_key}` };
-    if (body !== undefined) {
-      headers["content-type"] = "application/x-www-form-urlencoded";
-      if (key) headers["idempotency-key"] = key;
-    }
+    if (body !== undefined) headers["content-type"] = "application/x-www-form-urlencoded";
+    if (key && method !== "GET") headers["idempotency-key"] = key;
     if (!bypassesEdge) return this.#pools.sendRequest(merchant.id, method, path, headers, body);
     const endpoint = this.#gateways[randomInt(this.#gateways.length)];
     const pseudoHeaders = {

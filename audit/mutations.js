@@ -50,6 +50,17 @@ const PAYMENT_MUTATIONS = [
   ["ledger-matches-responses", (p) => p.rows.pop()],
   ["ledger-matches-responses", (p) => (p.rows[0].outcome = "failed")],
   ["settled-exactly-once", (p) => copyEvent(p, "settled", {})],
+  [
+    "hosts-capture-only-charges",
+    (p) => copyEvent(p, "authorization", { acquirer: "d", authorization_only: false }),
+  ],
+  [
+    "hosts-capture-only-charges",
+    (p) => {
+      p.exchanges[0].outcome = "failed";
+      copyEvent(p, "settled", { event: "capture", acquirer: "d" });
+    },
+  ],
   ["settled-exactly-once", (p) => (p.events = getEvents(p, "authorization"))],
   ["settled-exactly-once", (p) => (p.exchanges[0].outcome = "failed")],
   [
@@ -165,6 +176,16 @@ const TIMELINE_MUTATIONS = [
       timeline: [
         { type: "outage", name: "", startedAt: 0, endedAt: e.sentAt - 30_500 },
         { type: "episode", name: "", startedAt: e.sentAt + 600, endedAt: e.sentAt + 5000 },
+      ],
+    }),
+  ],
+  [
+    "service-within-30-seconds",
+    (e) => ({
+      exchanges: [{ ...e, first: true, status: 503, id: undefined }],
+      timeline: [
+        { type: "episode", name: "", startedAt: e.sentAt - 30_500, endedAt: e.sentAt + 5000 },
+        { type: "step", name: "sigstop a", startedAt: e.sentAt + 5000, endedAt: e.sentAt + 5000 },
       ],
     }),
   ],

@@ -9,6 +9,8 @@ import { UNKEYED_KINDS, getOpenInterval, getUpgradeTime, groupByKey, isFinal } f
  */
 
 const MAX_PENDING_MS = 600_000;
+/** The acquirers that settle whatever they have captured. */
+export const HOSTS = ["d", "e"];
 const ISO_ACQUIRERS = ["a", "e"];
 /** Lantern knows an acquirer's clock to 2 s, and a simulator looks for its cutoff once a second. */
 const CUTOFF_TOLERANCE_MS = 2000;
@@ -239,6 +241,21 @@ export const PAYMENT_CHECKS = {
     const settled = getEvents(payment, "settled");
     if (settled.some((event) => !standing.some((r) => r.transaction_id === event.transaction_id))) {
       return "a reversed or unknown transaction settled";
+    }
+  },
+
+  "hosts-capture-only-charges"(payment, timeline) {
+    const events = payment.events.filter(({ acquirer }) => HOSTS.includes(acquirer));
+    const upgrade = timeline.find(({ name }) => name.startsWith("wait-for-format"));
+    // Until an upgrade has ended, a sale is a single message.
+    const requiredFrom = upgrade?.endedAt ?? (getUpgradeTime(timeline) ? Infinity : 0);
+    if (payment.exchanges[0]?.sentAt < requiredFrom) return;
+    if (events.some((e) => e.event === "authorization" && !e.authorization_only)) {
+      return "a host got a sale as a single message";
+    }
+    const isAttempted = isCharged(payment) || getExchanges(payment, "capture").length > 0;
+    if (!isAttempted && events.some((e) => e.event === "capture")) {
+      return "a host got the capture of a payment that the merchant does not hold";
     }
   },
 

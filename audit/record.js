@@ -18,7 +18,7 @@ import { parseJsonLines } from "./cluster.js";
  * @typedef {{id: string, merchant_id: string, idempotency_key: string, amount: number,
  *   currency: string, outcome: string, epoch: number, acquirer: string, reference: string}} LedgerRow
  * @typedef {{event: string, acquirer: string, transaction_id?: string, reference?: string,
- *   amount: number, approved?: boolean, matched?: boolean, fault?: string,
+ *   amount: number, approved?: boolean, authorization_only?: boolean, matched?: boolean, fault?: string,
  *   received_at_ms: number, isAdopted?: boolean}} AcquirerEvent
  * @typedef {{type: "step" | "episode" | "outage" | "recovery" | "drain" | "close" | "cutoff" | "gap" |
  *   "payout", name: string,

@@ -34,6 +34,7 @@ export class StepRunner {
       "wait-for-payout": () => finance.payBalances(),
       "kill-payout": () => finance.killPayoutCommand(),
       "return-payout": () => finance.returnPayout(),
+      "check-erasure": () => cluster.runCommand("erasure check").catch(reportFailure),
       "search-files": (deadlineMs) =>
         recordStoredMarkers(cluster, Number(deadlineMs), join(directory, "markers.jsonl")),
       switchover: (site) => cluster.runCommand("switchover", `--to ${site}`),

@@ -1,4 +1,5 @@
-// Searches the nodes' files for the checkouts' personal data.
+// Searches the nodes' files for the checkouts' personal data. It misses most of that in compressed
+// files, so `lantern erasure check` runs beside it.
 import { appendFileSync } from "node:fs";
 import { readFile, readdir } from "node:fs/promises";
 import { join, relative } from "node:path";

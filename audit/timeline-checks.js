@@ -20,7 +20,7 @@ const MAX_PAYMENT_DURATION_MS = MAX_ACQUIRER_LATENCY_MS + MAX_ADDED_LATENCY_MS;
 const MAX_HOLD_MS = 3000;
 /** The steps that neither stop nor restore service, and so do not restart MAX_REFUSAL_MS. */
 const NEUTRAL_STEPS =
-  /^(sleep|wait-for-|pass-cutoff|close|backup|\w+-archiver|acquirer |\w+-payout|search-)/;
+  /^(sleep|wait-for-|pass-cutoff|close|backup|\w+-archiver|acquirer |\w+-payout|search-|check-)/;
 
 /** @param {Exchange} exchange */
 const isAnswer = (exchange) => exchange.id !== undefined;
@@ -216,7 +216,7 @@ export const TIMELINE_CHECKS = {
       const text = `${episode.name}: refused until ${refusalSeconds} s, held until ${holdSeconds} s, slow until ${slowSeconds} s, of ${durationSeconds} s`;
       // An episode of several faults has the limit from its last one.
       const steps = timeline.filter(
-        (e) => e.type === "step" && e.endedAt <= episode.endedAt && !NEUTRAL_STEPS.test(e.name),
+        (e) => e.type === "step" && e.startedAt < episode.endedAt && !NEUTRAL_STEPS.test(e.name),
       );
       const lastFaultMs = (steps.at(-1)?.startedAt ?? 0) - episode.startedAt;
       const isLate = holdSeconds * 1000 > Math.max(lastFaultMs, 0) + MAX_REFUSAL_MS;
