@@ -19,6 +19,10 @@ final class MemoryWitnessDisk {
     versions.add(content);
   }
 
+  ByteString getContent() {
+    return versions.getLast();
+  }
+
   void setMaxWriteMillis(long millis) {
     setWriteMillis(0, millis);
   }

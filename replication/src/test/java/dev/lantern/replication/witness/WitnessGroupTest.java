@@ -2,6 +2,7 @@ package dev.lantern.replication.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.OperatorAction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,27 @@ class WitnessGroupTest {
     cluster.startNodes(leader);
     cluster.waitUntilServing("a", 2000);
     assertThat(cluster.getStatus().recoveryHold()).isTrue();
+  }
+
+  /** To these two witnesses, this equals a restart with an intact disk while the third is lost. */
+  @Test
+  void restartedWitnessDoesNotTrustAPeerThatHasTheSameOldRecord() {
+    String restartedWitness = followers.getLast();
+    cluster.runFor(1000);
+    ByteString oldContent = cluster.getWitnessDisk(restartedWitness).getContent();
+    cluster.cutBothWays(followers.getFirst(), "");
+    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_SWITCHOVER, "b");
+    cluster.waitUntilServing("b", 3000);
+    cluster.killNodes(leader);
+    cluster.killNodes(restartedWitness);
+    cluster.getWitnessDisk(restartedWitness).setContent(oldContent);
+    cluster.startNodes(restartedWitness);
+    cluster.cuts.clear();
+
+    assertThat(cluster.runUntil(() -> cluster.findLeader().isPresent(), 10_000)).isFalse();
+
+    cluster.startNodes(leader);
+    cluster.waitUntilServing("b", 5000);
   }
 
   @Test
