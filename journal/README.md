@@ -17,6 +17,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [An idle cluster, and its start](idle-cost.md)
 - [Authorize, then capture](authorize-then-capture.md)
 - [Backup and restore](backup.md)
+- [Changes that wait for the archive](archive-barrier.md)
 - [Batching in the replicas](replica-batching.md)
 - [Captures and refunds that wait for their acquirer](deferred-operations.md)
 - [Closing a batch under a backlog of authorizations](close-under-a-backlog.md)

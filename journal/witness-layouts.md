@@ -54,6 +54,21 @@ One sequence is still unsafe, by reading: undo a replacement at a witness that h
 
 On real processes at 300 payments/s, one run moved a cluster from `third` to `spread` with both predecessors running, replaced a log replica, and then killed the third location. No checkout of 30,000 failed.
 
+## A witness that restarts while a location is lost
+
+With `spread` this stops payments until the lost witness returns or is replaced, because a restarted witness needs the records of both others (R6). Two small rules were built to end that. Neither is safe.
+
+| One peer suffices if | `WitnessSimulationTest`, 3,000 seeds for each layout | `restartedWitnessDoesNotTrustAPeerThatHasTheSameOldRecord` |
+| --- | --- | --- |
+| It has itself recovered | Fails in both layouts | Fails |
+| It has recovered, and has exactly the record on the restarted witness's disk | **Passes** | Fails |
+
+In that test one witness is cut off, the other two move the epoch, and one of them restarts with the disk that it had at the cut. The two that remain then elect a leader on the old epoch's state.
+They see exactly what they would see after a restart with an intact disk, so no rule on their records can separate the two. The random schedules never met that case.
+
+A safe fix must prepare for it: the two survivors commit that the third may not vote until both readmit it. One survivor's record then covers every decision. That changes the quorum,
+and stops the group if a survivor fails before the readmission, which it now survives. Payments would also still stop during the restart itself. It was not built.
+
 ## A restart of the third location
 
 A restarted witness waited 20 s for the active site to start before it allowed a takeover. That is meant for a power loss everywhere. It now waits 3 s if a member outside the active site has run throughout.

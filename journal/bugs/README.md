@@ -107,6 +107,7 @@ Each file has the cause, the fix and its cost. [Known issues](../../docs/known-i
 - [An approval of less than the amount was posted in full](bug-h12-smaller-approval.md)
 - [An edge held the 202 of a deferred refund for 10 s](bug-f55-deferred-refund-at-edge.md)
 - [An edge passed on the new site's first 503](bug-edge-refusal-after-hold.md)
+- [An adopted, rebuilt journal made a base that the standby lacked](bug-rebuilt-journal-base.md)
 - [An error showed the admin token](bug-admin-token-in-error.md)
 - [An incomplete read of a final report charged twice](bug-incomplete-report-read.md)
 - [An invalid request under a used key got no idempotency error](bug-reused-key-with-invalid-parameters.md)

@@ -59,7 +59,7 @@ A model-run check, by reading, confirmed that a restore cannot tell these histor
 
 - *Revocations and new merchants* are not on the path of a payment. Their commands could take effect at once, and report success only when the archive has them. That needs a running archiver.
   It was later built for the three commands that revoke: they wait until the witnesses report an archive from 2 s after the change (`ArchiveWaitTest`). With an archive over 15 s old they print a warning and
-  still exit with 0, because an error would break the scripts of clusters that archive on a schedule, and `rotate-key` has printed its only copy of a key. The admin API and new merchants do not wait, so 4.4 stays open.
+  still exit with 0, because an error would break the scripts of clusters that archive on a schedule, and `rotate-key` has printed its only copy of a key. From format 4 the gateways [wait as well](../archive-barrier.md), for every change of a merchant, so 4.4 is open only without a running archiver.
   On real processes `rotate-key --revoke-old` took 5 s, the archiver was killed at once, and the restored cluster refused the old key (one run).
 - *A cancellation* could be answered with 202 until its void is confirmed. That changes the API, and was not built.
 - *The first response.* A retry repeats the metadata and the card, so those two histories differ in it. The conclusion stands, because the creation time is lost, and a changed request cannot be recognized.

@@ -35,4 +35,20 @@ The further attempt was designed by reading, and not built. Beside the search of
 A late copy of the first send's "not sent" would then end the later attempt under the same reference, although that one was sent, and the refund would be paid twice. Reports would need the attempt's id, and late responses
 from an acquirer have none. The case of a voided attempt would remain.
 
-An untried way covers both cases without touching references: show the acquirer's reference in the refund object once it has succeeded. Every merchant that saw a success then holds what `reconcile` prints.
+## The reference in the refund
+
+From format 4, a refund that has succeeded shows the acquirer's reference in `destination_details.card.reference`. That covers both cases without touching references:
+every merchant that saw a success holds the `transaction.reference` that `reconcile` prints. `RefundWriterTest` covers the field.
+
+A copy of the script that matches by this field, and passes `refund` to `adopt`, ran on real processes. All 8 refunds were paid, and read `succeeded` under the merchant's id and with the same reference. No exception stayed open.
+
+**The original script still fails,** because it compares only `object_id` with `id`. In that run, none of the 8 pairs was equal. To pass, an attempt's reference must determine its refund's.
+At an acquirer without a list, the search must also be able to enumerate the lost references from the archive's last one:
+
+| Reference of an attempt | Why it fails |
+| --- | --- |
+| Derived from the refund's, such as the next number or spare bits of the shard | For a refund that is pending in the archive, it precedes the gap. That is the attempt above, with its double payment |
+| A new number, with the distance to the refund in spare bits | The search cannot guess the distance |
+| A new number that is chosen so that its low bits hold the distance | It skips up to the distance itself, and the search ends after 128 misses |
+
+Those three were examined by reading. A refund that its merchant saw only as pending must still be matched by amount.
