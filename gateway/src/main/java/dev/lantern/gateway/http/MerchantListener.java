@@ -28,8 +28,8 @@ public final class MerchantListener implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 16_384;
   private static final long ACCEPT_RETRY_MILLIS = 1_000;
 
-  /** A third of a worker loop's share. A ninth starved the handshakes (journal/retry-storm.md). */
-  private static final int NICE_VALUE = 5;
+  /** A sixth of a worker loop's share, and ten times the compiler's (journal/retry-storm.md). */
+  private static final int NICE_VALUE = 8;
 
   /** A worker loop serves more requests than this many threads can open connections for. */
   private static final int MAX_HANDSHAKE_THREADS_PER_GROUP = 4;

@@ -23,7 +23,7 @@ public final class ThreadPriorities {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
   private static final int PRIO_PROCESS = 0;
   private static final int CALLING_THREAD_ID = 0;
-  private static final int COMPILER_NICE_VALUE = 15;
+  private static final int COMPILER_NICE_VALUE = 19;
 
   /** Without privileges, this has no effect on a thread whose nice value is already higher. */
   private static final IntBinaryOperator NICE_VALUE_SETTER =
