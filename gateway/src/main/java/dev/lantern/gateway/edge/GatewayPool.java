@@ -73,7 +73,7 @@ final class GatewayPool {
     Address address = network.getLocalAddress();
     this.loopCount = topology.getNode(address.node()).workerCount();
     this.loopIndex = Math.floorMod(address.loopIndex() - 1, loopCount);
-    this.selector = new SessionSelector(loopIndex, loopCount, scheduler.getMonotonicNanos());
+    this.selector = new SessionSelector(scheduler.getMonotonicNanos());
     network.register(GatewayMessage.getDefaultInstance(), this::handleMessage);
     scheduler.schedulePeriodically(SessionProtocol.TICK_NANOS, this::runTick);
   }
@@ -240,6 +240,14 @@ final class GatewayPool {
       }
     }
     sessions = List.copyOf(sessionsByAddress.values());
+    int precedingLoopCount = 0;
+    int otherLoopCount = 0;
+    for (Topology.Node edge : topology.getNodes(Role.EDGE)) {
+      int order = edge.name().compareTo(network.getLocalAddress().node());
+      precedingLoopCount += order < 0 ? edge.workerCount() : 0;
+      otherLoopCount += order != 0 ? edge.workerCount() : 0;
+    }
+    selector.setLoopIndex(precedingLoopCount + loopIndex, otherLoopCount + loopCount);
   }
 
   private void addGateway(Topology.Node node, long nowNanos) {

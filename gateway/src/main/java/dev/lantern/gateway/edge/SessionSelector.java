@@ -58,16 +58,19 @@ final class SessionSelector {
   private final OutlierDetector<String> intentOutliers;
   private final List<Candidate> candidates = new ArrayList<>();
   private final Map<GatewaySession, Candidate> candidatesBySession = new HashMap<>();
-  private final int loopIndex;
-  private final int loopCount;
+  private int loopIndex;
+  private int loopCount = 1;
   private int nextIndex;
 
-  /** Creates the selector of the edge's loop {@code loopIndex}, from 0 to {@code loopCount - 1}. */
-  SessionSelector(int loopIndex, int loopCount, long nowNanos) {
-    this.loopIndex = loopIndex;
-    this.loopCount = loopCount;
+  SessionSelector(long nowNanos) {
     this.delayOutliers = new OutlierDetector<>(DELAY_POLICY, nowNanos);
     this.intentOutliers = new OutlierDetector<>(INTENT_POLICY, nowNanos);
+  }
+
+  /** Sets this loop's index among the loops of all edges, from 0 to {@code count - 1}. */
+  void setLoopIndex(int index, int count) {
+    loopIndex = index;
+    loopCount = count;
   }
 
   void addSession(GatewaySession session) {
@@ -125,7 +128,7 @@ final class SessionSelector {
       candidate.scoreNanos =
           candidate.session.getDelayNanos(nowNanos) + (weight == 0 ? OUTLIER_PENALTY_NANOS : 0);
       candidate.weight = weight == 0 ? 1 : Math.max(MIN_WEIGHT, weight);
-      // The loops of each edge divide the serving loops among themselves, in equal ranges.
+      // The loops of all edges divide the serving loops among themselves, in equal ranges.
       candidate.isHome =
           index * loopCount < (loopIndex + 1) * serving.size()
               && loopIndex * serving.size() < (index + 1) * loopCount;

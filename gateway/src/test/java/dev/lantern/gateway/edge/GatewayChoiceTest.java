@@ -18,7 +18,7 @@ final class GatewayChoiceTest {
     ingress.offerTraffic(4_000);
 
     // Of 16 links to the active site.
-    assertThat(ingress.requestCounts).hasSize(8);
+    assertThat(ingress.requestCounts).hasSize(4);
     assertThat(ingress.getShare("a1")).isEqualTo(0.5);
   }
 

@@ -40,12 +40,13 @@ final class SessionResumeTest {
   void repeatsADeadGatewaysRequestsAtOnceAlthoughItsPeerIsSlow() {
     ModelIngress ingress = new ModelIngress();
     ingress.offerTraffic(100);
+    long lostCount = Math.round(100 * ingress.getShare("a1"));
     ingress.world.setLinkModel((_, _, _) -> new long[] {TimeUnit.MILLISECONDS.toNanos(140)});
     ingress.world.findProcess("a1").orElseThrow().kill();
     // The detection takes 0.6 s, and the round trip 0.28 s.
     ingress.runFor(1_100 + ModelGateway.LATENCY_MILLIS);
 
-    assertThat(countReplays(ingress)).isEqualTo(50);
+    assertThat(countReplays(ingress)).isEqualTo(lostCount).isBetween(45L, 55L);
     assertThat(ingress.openCount).isZero();
   }
 
