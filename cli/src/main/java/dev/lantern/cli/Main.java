@@ -154,7 +154,11 @@ public final class Main {
             : thrown;
     StringBuilder message = new StringBuilder(command.getCommandSpec().qualifiedName());
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      message.append(": ").append(describeCause(cause));
+      String suffix = ": " + describeCause(cause);
+      // A wrapping exception's message can already end with that of its cause.
+      if (!message.toString().endsWith(suffix)) {
+        message.append(suffix);
+      }
     }
     command.getErr().println(message);
     if (!(error instanceof OperationException

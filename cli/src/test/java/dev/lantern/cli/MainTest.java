@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.Json;
+import dev.lantern.common.OperationException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -125,6 +126,24 @@ class MainTest {
         .singleElement()
         .asString()
         .startsWith("lantern export: ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Acquirer bank", "Acquirer bank: invalid key"})
+  void printsEachCauseOnce(String outerMessage) {
+    Runnable check =
+        () -> {
+          throw new OperationException(outerMessage, new IllegalArgumentException("invalid key"));
+        };
+    StringWriter errorOutput = new StringWriter();
+    CommandLine command = Main.createCommandLine();
+    command
+        .addSubcommand("check", CommandSpec.wrapWithoutInspection(check))
+        .setErr(new PrintWriter(errorOutput));
+
+    assertThat(command.execute("check")).isEqualTo(1);
+    assertThat(errorOutput.toString().lines())
+        .containsExactly("lantern check: Acquirer bank: invalid key");
   }
 
   private static Stream<CommandLine> listDescendants(CommandLine command) {
