@@ -15,7 +15,7 @@ public final class ClusterSettingsOptions {
   @Option(
       names = "--base-port",
       paramLabel = "P",
-      description = "The first of fewer than 500 ports; merchants connect to it. Default: 8443.")
+      description = "The first of 250 ports, for merchants. Default: 8443 in dev up, else free.")
   private @Nullable Integer basePort;
 
   @Option(
