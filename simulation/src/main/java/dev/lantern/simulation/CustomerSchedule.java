@@ -84,6 +84,7 @@ final class CustomerSchedule {
             world,
             client,
             checker,
+            cluster.getCiphertextChecker(),
             EdgeMerchants.createCardNumber(shoppers.size()),
             shoppers.isEmpty() ? "" : shoppers.getFirst().getCustomerId());
     shoppers.add(shopper);
@@ -97,6 +98,7 @@ final class CustomerSchedule {
   }
 
   private Consumer<SubmissionResult> observeSubmission(GatewayMachine gateway, Operation request) {
+    cluster.getCiphertextChecker().observeRequest(request);
     PaymentChecker payments = cluster.getPaymentChecker();
     ByteString key = request.getIdempotencyKey();
     boolean wasFinal = payments.isFinal(key);

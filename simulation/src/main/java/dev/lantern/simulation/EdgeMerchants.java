@@ -118,6 +118,7 @@ final class EdgeMerchants {
   }
 
   private Consumer<SubmissionResult> observeSubmission(GatewayMachine gateway, Operation request) {
+    cluster.getCiphertextChecker().observeRequest(request);
     PaymentChecker checker = cluster.getPaymentChecker();
     ByteString key = request.getIdempotencyKey();
     boolean wasFinal = checker.isFinal(key);

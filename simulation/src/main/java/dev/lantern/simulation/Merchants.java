@@ -357,6 +357,7 @@ final class Merchants {
 
     private void sendRequest(GatewayMachine gateway, Operation request, boolean wasFinal) {
       ByteString key = getCheckedKey();
+      cluster.getCiphertextChecker().observeRequest(request);
       gateway.submitOperation(
           request,
           AuthorizeCall.newBuilder()

@@ -1,6 +1,8 @@
 package dev.lantern.simulation;
 
+import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.simulation.RetryingClient.Response;
+import dev.lantern.simulation.check.CiphertextChecker;
 import dev.lantern.simulation.check.InvariantViolation;
 import dev.lantern.simulation.check.SavedCardChecker;
 import dev.lantern.simulation.check.SavedCardChecker.Purpose;
@@ -21,6 +23,7 @@ final class Shopper {
   private final RandomGenerator random;
   private final RetryingClient client;
   private final SavedCardChecker checker;
+  private final CiphertextChecker ciphertextChecker;
   private final String cardNumber;
   private final String otherCustomerId;
   private String customerId = "";
@@ -35,12 +38,14 @@ final class Shopper {
       SimulatedWorld world,
       RetryingClient client,
       SavedCardChecker checker,
+      CiphertextChecker ciphertextChecker,
       String cardNumber,
       String otherCustomerId) {
     this.world = world;
     this.random = world.getRandom();
     this.client = client;
     this.checker = checker;
+    this.ciphertextChecker = ciphertextChecker;
     this.cardNumber = cardNumber;
     this.otherCustomerId = otherCustomerId;
   }
@@ -153,7 +158,9 @@ final class Shopper {
             misuseCard(Purpose.REMOVED_CARD, count == 0 ? "" : customerId);
           }
         };
+    ciphertextChecker.addRemoval(ObjectType.PAYMENT_METHOD.parseId(cardId).orElseThrow());
     if (isDeleted) {
+      ciphertextChecker.addRemoval(ObjectType.CUSTOMER.parseId(customerId).orElseThrow());
       client.sendRequest("DELETE", "/v1/customers/" + customerId, "", onRemoved);
     } else {
       sendPost("/v1/payment_methods/" + cardId + "/detach", "", onRemoved);

@@ -33,6 +33,7 @@ import dev.lantern.replication.witness.WitnessNode;
 import dev.lantern.simulation.acquirer.AcquirerLinks;
 import dev.lantern.simulation.acquirer.ModelProfiles;
 import dev.lantern.simulation.check.CheckedStateMachine;
+import dev.lantern.simulation.check.CiphertextChecker;
 import dev.lantern.simulation.check.ForwardingChecker;
 import dev.lantern.simulation.check.JournalChecker;
 import dev.lantern.simulation.check.PaymentChecker;
@@ -91,8 +92,9 @@ final class SimulatedCluster {
   private final List<JournalChecker> journalCheckers;
   private final AcquirerLinks acquirerLinks;
   private final ProtocolChecker protocolChecker;
-  private final PaymentChecker paymentChecker = new PaymentChecker();
-  private final ForwardingChecker forwardingChecker = new ForwardingChecker(paymentChecker);
+  private final CiphertextChecker ciphertextChecker;
+  private final PaymentChecker paymentChecker;
+  private final ForwardingChecker forwardingChecker;
   private final RelayChecker relayChecker = new RelayChecker();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Map<Integer, AcquirerUsage>> usageByStore = new HashMap<>();
@@ -146,6 +148,9 @@ final class SimulatedCluster {
             .toList();
     this.acquirerLinks = new AcquirerLinks(world, profiles);
     this.protocolChecker = new ProtocolChecker(topology);
+    this.ciphertextChecker = new CiphertextChecker(world::getWallClockMillis);
+    this.paymentChecker = new PaymentChecker(ciphertextChecker);
+    this.forwardingChecker = new ForwardingChecker(paymentChecker);
     world.setLinkModel((source, destination, message) -> {
       protocolChecker.observeMessage(topology.getNode(source.node()), message);
       forwardingChecker.observeMessage(
@@ -217,6 +222,10 @@ final class SimulatedCluster {
     return relayChecker;
   }
 
+  CiphertextChecker getCiphertextChecker() {
+    return ciphertextChecker;
+  }
+
   PaymentChecker getPaymentChecker() {
     return paymentChecker;
   }
@@ -239,6 +248,7 @@ final class SimulatedCluster {
   /** Applies to the shard replicas that open afterwards. */
   void setErasureSettings(ErasureSettings settings) {
     erasureSettings = settings;
+    ciphertextChecker.setCardLifetime(settings.getCardLifetime());
   }
 
   /** Returns whether cards expire within a schedule, so that payments should have one. */
@@ -332,13 +342,22 @@ final class SimulatedCluster {
       paymentChecker.checkSend(call, gateway.getLeaseEpoch());
       protocolChecker.checkSend(gateway.getNode(), call);
     }
+    checkCiphertext(call);
     callObserver.accept(gateway, call);
   }
 
   private void observeRelayedCall(RelayMachine relay, AcquirerCall call) {
     paymentChecker.checkSend(call, relay.getLeaseEpoch());
     relayChecker.checkWrite(relay.getNode().name(), call, relay.getLeaseEpoch());
+    checkCiphertext(call);
     callObserver.accept(relay, call);
+  }
+
+  private void checkCiphertext(AcquirerCall call) {
+    AcquirerProfile profile = acquirerLinks.getAcquirer(call.getAcquirer()).getProfile();
+    if (profile.recovery().reversalKey() == AcquirerProfile.ReversalKey.REFERENCE_AND_CARD) {
+      ciphertextChecker.checkCall(call);
+    }
   }
 
   private long getLeaseEpoch(String gateway) {

@@ -87,6 +87,8 @@ final class StaleSchedule {
       runWithRevisits(3);
     }
 
+    restartWitness(Location.B);
+
     // The small segments then take seconds to fetch, as a long tail's do.
     double lossProbability = random.nextDouble(0.5, 0.97);
     cluster.dropMessages(message ->
@@ -122,6 +124,7 @@ final class StaleSchedule {
   private void addComplication(Runnable restoreActiveSite) {
     if (complication == Complication.SECOND_TAKEOVER) {
       runWithRevisits(random.nextInt(1, 8));
+      restartWitness(Location.A);
       Runnable restoreStandby = removeSite(Location.B);
       restoreActiveSite.run();
       waiter.requireCondition("the first site takes over again", () -> isLedBy(Location.A));
@@ -153,6 +156,19 @@ final class StaleSchedule {
     return cluster
         .getNetwork()
         .addCut((from, to) -> (from.location() == site) != (to.location() == site));
+  }
+
+  /**
+   * With the spread layout, starts the witness of {@code site} while the other site still runs. A
+   * restarted witness votes only after it has read both others (R6).
+   */
+  private void restartWitness(Location site) {
+    for (Machine machine : findMachines(site)) {
+      if (machine.getNode().role() == Role.WITNESS) {
+        machine.start();
+        runWithRevisits(2);
+      }
+    }
   }
 
   private void runWithRevisits(int seconds) {

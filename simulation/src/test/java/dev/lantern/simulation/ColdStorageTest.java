@@ -42,6 +42,16 @@ class ColdStorageTest {
   }
 
   @Test
+  void keepsEveryPromiseWhileCardsExpire() {
+    Simulator simulator = new Simulator(ColdSchedule::runWithErasure);
+
+    simulator.runSchedules(0, SCHEDULE_COUNT);
+
+    assertThat(simulator.getFailuresBySeed()).as("run bin/simulate SEED 1 erasure").isEmpty();
+    assertThat(simulator.formatSummary()).contains("passed=" + SCHEDULE_COUNT);
+  }
+
+  @Test
   void boundsTheLocalSegmentsByTheHotWindow() {
     startCluster(8_000);
 

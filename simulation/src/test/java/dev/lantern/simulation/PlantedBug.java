@@ -173,6 +173,20 @@ enum PlantedBug {
       "an unsent payment is never written",
       new Edit("payments.shard.InDoubtTracker", "getRelayId() == relayId", "getRelayId() != 0")),
 
+  ERASE_CARDS_AFTER_HALF_THEIR_LIFETIME(
+      "erasure",
+      "no ciphertext is erased early",
+      new Edit(
+          "payments.shard.ErasureScheduler",
+          "settings.getCardLifetime().toMillis()",
+          "settings.getCardLifetime().toMillis() / 2")),
+
+  ERASE_UNRESOLVED_CARDS(
+      "erasure",
+      "a queued void keeps its card",
+      new Edit(
+          "payments.erasure.ShardErasure", "unresolvedReferences.get()", "LongStream.empty()")),
+
   SKIP_RECONCILIATION(
       "outage",
       "a stray is voided before the cutoff|a close settles no stray that can be voided",

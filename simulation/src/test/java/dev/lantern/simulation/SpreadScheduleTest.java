@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Every kind of schedule, with one witness at each location. */
 class SpreadScheduleTest {
   @ParameterizedTest
-  @CsvSource({"replication, 400", "settlement, 30", "edge, 80", "slow, 30"})
+  @CsvSource({"replication, 400", "settlement, 30", "edge, 80", "slow, 30", "stale, 20"})
   void keepsEveryInvariant(String kind, int scheduleCount) {
     Simulator simulator = new Simulator(Simulator.findRunner(kind));
 

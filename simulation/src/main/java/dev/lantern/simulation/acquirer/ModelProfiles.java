@@ -58,9 +58,7 @@ public final class ModelProfiles {
       @Nullable SaleKind hostSaleKind) {
     boolean isHostCapture = hostSaleKind != null;
     boolean hasReport = isHostCapture || random.nextBoolean();
-    ReversalKey reversalKey =
-        hasReport && random.nextInt(3) == 0 ? ReversalKey.TRANSACTION_ID : ReversalKey.REFERENCE;
-    boolean reversesByReference = reversalKey == ReversalKey.REFERENCE;
+    boolean reversesByReference = !hasReport || random.nextInt(3) != 0;
     return new AcquirerProfile(
         name,
         1,
@@ -75,7 +73,8 @@ public final class ModelProfiles {
             recoveryCallsPerSecond,
             recoveryCallsPerSecond,
             1_000L * random.nextInt(4),
-            reversalKey,
+            // The model ignores the card, and CiphertextChecker requires it.
+            reversesByReference ? ReversalKey.REFERENCE_AND_CARD : ReversalKey.TRANSACTION_ID,
             reversesByReference && random.nextInt(4) == 0 ? 3_000 : 0,
             reversesByReference && random.nextInt(4) == 0),
         new AcquirerProfile.Settlement(

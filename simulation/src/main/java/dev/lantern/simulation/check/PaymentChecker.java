@@ -16,7 +16,12 @@ import java.util.Set;
 public final class PaymentChecker {
   private final Map<ByteString, OperationView> finalViewsByKey = new LinkedHashMap<>();
   private final Set<String> sentOperations = new HashSet<>();
+  private final CiphertextChecker ciphertextChecker;
   private long highestActingEpoch;
+
+  public PaymentChecker(CiphertextChecker ciphertextChecker) {
+    this.ciphertextChecker = ciphertextChecker;
+  }
 
   /** Returns every outcome that a merchant has received. */
   public List<Operation> getFinalOperations() {
@@ -50,15 +55,19 @@ public final class PaymentChecker {
     }
     checkLease(leaseEpoch);
     if (answer instanceof SubmissionResult.Completed completed) {
+      ciphertextChecker.checkView(completed.view());
       OperationView previousView = finalViewsByKey.putIfAbsent(key, completed.view());
       if (previousView != null && !isSameOutcome(previousView, completed.view())) {
         throw new InvariantViolation("a key has one outcome", previousView + " then " + answer);
       }
     } else if (wasFinalAtStart) {
       throw new InvariantViolation("an outcome is replayed", key.toStringUtf8() + ": " + answer);
+    } else if (answer instanceof SubmissionResult.Pending pending) {
+      ciphertextChecker.checkView(pending.view());
     }
   }
 
+  /** {@link CiphertextChecker} decides whether a ciphertext may be absent. */
   private static boolean isSameOutcome(OperationView first, OperationView second) {
     return first.equals(second) || removeErased(first, second).equals(removeErased(second, first));
   }
