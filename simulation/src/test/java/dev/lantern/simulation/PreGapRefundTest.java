@@ -13,6 +13,7 @@ import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.RefundCall;
 import dev.lantern.payments.operation.References;
@@ -20,9 +21,16 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.settlement.proto.ResolveException;
+import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.proto.ShardMessage;
+import dev.lantern.replication.storage.MemoryDisk;
 import dev.lantern.simulation.acquirer.ModelTransaction;
+import dev.lantern.simulation.check.FaultHistory;
+import dev.lantern.simulation.machine.ReplicaMachine;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A refund that was queued before a journal gap, in which its payment had another refund. */
@@ -73,6 +81,45 @@ class PreGapRefundTest {
         .isEmpty();
     fixture.runFor(Duration.ofSeconds(30));
     assertThat(findRefundAmounts(fixture)).containsExactly(30L, 30L);
+  }
+
+  @Test
+  void holdsAQueuedRefundWhileTheSegmentOfItsPaymentIsDamaged() {
+    SettlementFixture fixture =
+        new SettlementFixture(
+            1,
+            Duration.ofHours(12),
+            time -> List.of(AcquirerContract.B.createProfile(time, AcquirerContract.B.recovery)),
+            SimulatedCluster::useSmallSegments);
+    int shard = References.getShard(queueRefundBeforeGap(fixture, 30, 30).getReference());
+    fixture.startPayments(400);
+    fixture.runFor(Duration.ofSeconds(30));
+    ShardConfiguration configuration = fixture.cluster.getView().getShards(shard);
+    MemoryDisk disk =
+        fixture.cluster.getMachines(ReplicaMachine.class).stream()
+            .filter(store -> store.getNode().name().equals(configuration.getLeader().getNode()))
+            .findFirst()
+            .orElseThrow()
+            .getShardDisk(shard);
+    Map<String, ByteString> files = disk.getCheckpoint().getSegmentsMap();
+    assertThat(files).hasSizeGreaterThan(1);
+    String firstName = Collections.min(files.keySet());
+    long lastSegmentStart = Long.parseLong(Collections.max(files.keySet()).split("-", -1)[0]);
+
+    disk.putSegment(firstName, SimulatedColdStorage.damageFile(files.get(firstName)));
+    fixture.cluster.dropMessages(
+        message -> message instanceof ShardMessage sent && sent.hasHistory());
+    // This read replaces the block that the storage has cached.
+    new SimulatedOperator(fixture.cluster, new FaultHistory())
+        .readOperation(References.createReference(shard, lastSegmentStart));
+    fixture.runFor(Duration.ofSeconds(5));
+    fixture.cluster.dropMessages(_ -> false);
+    fixture.runFor(Duration.ofSeconds(30));
+
+    assertThat(disk.getCheckpoint().getSegmentsMap()).containsAllEntriesOf(files);
+    assertThat(fixture.cluster.getView().getShards(shard).getTerm())
+        .isEqualTo(configuration.getTerm());
+    assertThat(findRefundAmounts(fixture)).containsExactly(30L);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.lantern.payments.resolution.proto.CallRank;
 import dev.lantern.payments.resolution.proto.RateLimitId;
 import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.shard.DeferredOperations;
+import dev.lantern.replication.shard.MissingSegmentException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -123,13 +124,21 @@ public final class DeferredOperationSender {
         return;
       }
       // Each refusal pauses the sender, so an operation that this leader holds back stays here.
-      if ((wasHandedOut && !isAccepting.test(Attempts.createRequest(parent)))
-          || isBlocked.test(parent)) {
+      if ((wasHandedOut && isHeldBack()) || isBlocked.test(parent)) {
         scheduleCall(RETRY_DELAY_NANOS);
       } else {
         context
             .dispatcher()
             .submitTask(parent.getAcquirer(), RateLimitId.Limit.OPERATIONS, this, 0);
+      }
+    }
+
+    /** The read of the payment requests its segment, if that is damaged or evicted. */
+    private boolean isHeldBack() {
+      try {
+        return !isAccepting.test(Attempts.createRequest(parent));
+      } catch (MissingSegmentException _) {
+        return true;
       }
     }
   }

@@ -17,6 +17,7 @@ import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.tables.SettlementTables;
 import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.shard.MissingSegmentException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -112,8 +113,13 @@ final class DecisionService {
     }
   }
 
+  /** An adoption is not due until the segment of its payment is local, which the read requests. */
   private boolean isDue(SettlementException exception) {
-    return !new Adoptions(tables).mustPostpone(exception, exception.getAdoption());
+    try {
+      return !new Adoptions(tables).mustPostpone(exception, exception.getAdoption());
+    } catch (MissingSegmentException _) {
+      return false;
+    }
   }
 
   private void handleSearch(SearchReference request, Consumer<Message> responder) {
