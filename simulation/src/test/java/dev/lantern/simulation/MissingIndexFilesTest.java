@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site b has skipped its tail and leads, but its stores cannot download the tail's index files. */
 class MissingIndexFilesTest {
@@ -124,6 +126,37 @@ class MissingIndexFilesTest {
     assertCompletesHistory();
 
     assertThat(waiter.waitUntil(() -> !hasIndexFiles(), SECONDS.toNanos(120))).isTrue();
+  }
+
+  /** The remedy of docs/known-issues.md, after site b has served alone for {@code seconds}. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void recoversThroughTheOtherSiteOnceEveryLogReplicaHasLostItsDisk(int seconds) {
+    merchants.start();
+    world.runFor(SECONDS.toNanos(seconds));
+    merchants.stop();
+    wipeDisks(Location.THIRD, Role.LOG_REPLICA);
+    cluster.dropMessages(_ -> false);
+    findMachines(Location.A).forEach(Machine::start);
+    waiter.restoreRedundancy();
+    assertThat(hasMissingHistory()).isTrue();
+
+    // A switchover would be cancelled, because the requests that wait for history never drain.
+    moveService(Location.B, Location.A);
+    wipeDisks(Location.B, Role.STORE);
+    findMachines(Location.B).forEach(Machine::start);
+
+    assertCompletesHistory();
+  }
+
+  private void wipeDisks(Location location, Role role) {
+    for (Machine machine : findMachines(location)) {
+      if (machine.getNode().role() == role) {
+        machine.losePower();
+        machine.damageDisk(Machine.DiskDamage.WIPE);
+        machine.start();
+      }
+    }
   }
 
   private void assertServesNewPayments() {

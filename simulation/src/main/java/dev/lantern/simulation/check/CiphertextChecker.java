@@ -78,7 +78,8 @@ public final class CiphertextChecker {
         || operation.getFingerprint().isEmpty()) {
       return;
     }
-    long ageMs = clockMs.getAsLong() - submittedAtMs;
+    // The lifetime starts at the recorded time, which can lag just after a suspension.
+    long ageMs = clockMs.getAsLong() - Math.min(submittedAtMs, operation.getCreatedAtMs());
     boolean isPayment =
         operation.getKind() == OperationKind.SALE
             || operation.getKind() == OperationKind.AUTHORIZATION;
