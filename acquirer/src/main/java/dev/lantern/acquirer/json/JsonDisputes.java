@@ -1,5 +1,8 @@
 package dev.lantern.acquirer.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lantern.common.security.Sha256;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.TransactionIds;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
@@ -8,11 +11,19 @@ import dev.lantern.payments.acquirer.proto.DisputeReason;
 import dev.lantern.payments.acquirer.proto.DisputeStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.InputCoercionException;
 
 /** The property {@code disputes} of a page of the dispute report. */
 public final class JsonDisputes {
@@ -25,6 +36,9 @@ public final class JsonDisputes {
               .toArray(DisputeReason[]::new),
           "DISPUTE_REASON_");
   private static final Pattern REASON_CODE = Pattern.compile("[0-9A-Za-z.]{0,16}");
+
+  private static final Logger LOG = LoggerFactory.getLogger(JsonDisputes.class);
+  private static final int MALFORMED_HASH_BYTES = 8;
 
   private JsonDisputes() {}
 
@@ -52,7 +66,10 @@ public final class JsonDisputes {
     json.writeEndArray();
   }
 
-  /** Reads the value of the property. A notice without an id or a known status is malformed. */
+  /**
+   * Reads the value of the property. A malformed notice must not stop the report, so it becomes one
+   * that matches no charge, and raises an exception.
+   */
   static List<DisputeNotice> readNotices(JsonParser json) {
     List<DisputeNotice> notices = new ArrayList<>();
     JsonText.readArray(json, () -> notices.add(readNotice(json)));
@@ -61,23 +78,64 @@ public final class JsonDisputes {
 
   private static DisputeNotice readNotice(JsonParser parser) {
     DisputeNotice.Builder notice = DisputeNotice.newBuilder().setStatusValue(-1);
-    JsonText.readObject(
-        parser,
-        (name, json) -> {
-          if (json.currentToken() != JsonToken.VALUE_NULL) {
-            readProperty(name, json, notice);
-          }
-        });
-    if (TransactionIds.toNumber(notice.getId()) == 0
-        || notice.getStatus() == DisputeStatus.UNRECOGNIZED) {
-      throw new IllegalArgumentException("A dispute needs an id and a status");
+    Map<String, String> textsByName = new TreeMap<>();
+    Set<String> invalidNames = new TreeSet<>();
+    if (parser.currentToken() == JsonToken.START_OBJECT) {
+      JsonText.readObject(
+          parser,
+          (name, json) -> {
+            textsByName.put(name, json.getValueAsString(""));
+            if (json.currentToken() != JsonToken.VALUE_NULL
+                && !tryReadProperty(name, json, notice)) {
+              invalidNames.add(name);
+            }
+          });
+    } else {
+      parser.skipChildren();
     }
-    return notice.build();
+    if (notice.getId().isEmpty()) {
+      invalidNames.add("id");
+    }
+    if (notice.getStatus() == DisputeStatus.UNRECOGNIZED) {
+      invalidNames.add("status");
+    }
+    return invalidNames.isEmpty()
+        ? notice.build()
+        : describeMalformedNotice(notice, textsByName, invalidNames);
+  }
+
+  /**
+   * The id follows from the content, so that each malformed notice has one exception, and a
+   * corrected one is booked as usual.
+   */
+  private static DisputeNotice describeMalformedNotice(
+      DisputeNotice.Builder notice, Map<String, String> textsByName, Set<String> invalidNames) {
+    byte[] digest = Sha256.createDigest().digest(textsByName.toString().getBytes(UTF_8));
+    String id = "malformed-" + HexFormat.of().formatHex(digest, 0, MALFORMED_HASH_BYTES);
+    LOG.error(
+        "A dispute notice is malformed: id={} disputeId={} invalidProperties={}",
+        id,
+        notice.getId(),
+        invalidNames);
+    notice.getChargeBuilder().clearReference();
+    return notice.setId(id).clearStatus().build();
+  }
+
+  private static boolean tryReadProperty(
+      String name, JsonParser json, DisputeNotice.Builder notice) {
+    try {
+      readProperty(name, json, notice);
+      return true;
+    } catch (IllegalArgumentException | InputCoercionException malformed) {
+      return false;
+    }
   }
 
   private static void readProperty(String name, JsonParser json, DisputeNotice.Builder notice) {
     switch (name) {
-      case "id" -> notice.setId(json.getString());
+      case "id" ->
+          notice.setId(
+              TransactionIds.toNumber(json.getValueAsString("")) == 0 ? "" : json.getString());
       case "status" -> notice.setStatus(STATUSES.parseLabel(json.getString()));
       case "reason" ->
           notice.setReason(

@@ -60,6 +60,30 @@ final class JsonCodecTest {
     assertThat(result.getNetworkDecline().getResponseCode()).isEqualTo(expectedCode);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'id':'d1','status':'appealed','reference':'000000000001'}",
+        "{'status':'won','reference':'000000000001'}",
+        "{'id':{'a':1},'status':'won'}",
+        "{'id':'d1','status':'won','reference':'000000000001','amount':'12.50'}",
+        "{'id':'d1','status':'won','reference':'?','due_at_ms':[1]}",
+        "[7]"
+      })
+  void replacesAMalformedDisputeNoticeAndReadsTheNext(String malformed) {
+    String page = "{'status':'ok','disputes':[" + malformed + ",{'id':'d2','status':'lost'}]}";
+
+    var notices =
+        JsonCodec.decodeResponse(page.replace('\'', '"').getBytes(UTF_8))
+            .result()
+            .getDisputeNoticesList();
+
+    assertThat(notices).hasSize(2);
+    assertThat(notices.getFirst().getId()).matches("malformed-[0-9a-f]{16}");
+    assertThat(notices.getFirst().getCharge().getReference()).isZero();
+    assertThat(notices.getLast().getId()).isEqualTo("d2");
+  }
+
   @Test
   void sendsAStatementDescriptor() {
     AcquirerCall.Builder call = AcquirerCall.newBuilder();
