@@ -3,12 +3,15 @@ package dev.lantern.cli;
 import dev.lantern.common.Json;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.cli.ClusterOptions;
+import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.replication.witness.AcquirerStatus;
 import dev.lantern.replication.witness.AcquirerStatus.Filter;
 import dev.lantern.witness.RoutingChange;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -85,6 +88,9 @@ final class AcquirerCommand {
         description = "Recorded in the audit log.")
     private String reason = "";
 
+    @Option(names = "--force", description = "Also if some payments then have no acquirer.")
+    private boolean isForced;
+
     @Override
     public Integer call() throws InterruptedException {
       RoutingChange change =
@@ -95,11 +101,26 @@ final class AcquirerCommand {
               parseFilter(brands),
               parseFilter(merchants));
       try (WitnessAdmin witnesses = new WitnessAdmin(cluster)) {
+        if (!isForced) {
+          requireCoverage(witnesses.getClusterStatus().acquirers(), change);
+        }
         witnesses.changeRouting(name, change, reason).acquirers().stream()
             .filter(acquirer -> acquirer.name().equals(name))
             .forEach(AcquirerCommand::printAcquirer);
       }
       return 0;
+    }
+
+    private void requireCoverage(List<AcquirerStatus> acquirers, RoutingChange change) {
+      Map<String, Integer> weights =
+          cluster.readConfiguration().acquirers().stream()
+              .collect(Collectors.toMap(AcquirerProfile::name, AcquirerProfile::weight));
+      RoutingCoverage.findExcludedPayment(acquirers, weights, name, change)
+          .ifPresent(payment -> {
+            throw new OperationException(
+                "Nothing was changed: payments with %s would have no acquirer, and get status 503. Add --force if that is intended"
+                    .formatted(payment));
+          });
     }
 
     private static int parseWeight(String text) {
