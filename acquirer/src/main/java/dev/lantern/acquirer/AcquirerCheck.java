@@ -13,6 +13,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.CardAcceptor;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.References;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -20,7 +21,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
-/** Tries a sign-on, a sale, an inquiry and a reversal at one acquirer, without a cluster. */
+/**
+ * Tries a sign-on, a sale, an inquiry and a reversal at one acquirer, without a cluster. If the
+ * host has them, it then tries an authorization and its capture, and reverses those too.
+ */
 public final class AcquirerCheck {
   private static final Duration INQUIRY_PERIOD = Duration.ofSeconds(1);
   private static final long MAX_SEQUENCE = 1L << 37;
@@ -32,6 +36,7 @@ public final class AcquirerCheck {
   private final TrialConnection connection;
   private final Consumer<String> output;
   private final AcquirerOperation operation;
+  private TransactionKind kind = TransactionKind.TRANSACTION_KIND_SALE;
 
   private AcquirerCheck(
       AcquirerProfile profile,
@@ -46,7 +51,7 @@ public final class AcquirerCheck {
 
   /**
    * Passes a line for each step to {@code output}, and throws an {@link OperationException} if one
-   * failed. A sale that may have been approved is reversed even then.
+   * failed. A payment that may have been approved is reversed even then.
    */
   public static void runSteps(
       HostSettings settings,
@@ -57,50 +62,103 @@ public final class AcquirerCheck {
       throws InterruptedException {
     try (TrialConnection connection = new TrialConnection(settings, site, acceptor)) {
       output.accept("sign-on   ok");
-      // No payment has shard 0 in its reference.
-      AcquirerOperation operation =
-          sale.getOperation().toBuilder()
-              .setReference(
-                  References.createReference(0, new SecureRandom().nextLong(1, MAX_SEQUENCE)))
-              .setCreatedAtMs(System.currentTimeMillis())
-              .build();
-      new AcquirerCheck(settings.getProfile(), connection, operation, output).trySale(sale);
+      AcquirerProfile profile = settings.getProfile();
+      AcquirerOperation operation = sale.getOperation();
+      new AcquirerCheck(profile, connection, renewOperation(operation), output).trySale(sale);
+      if (settings.supportsCapture()) {
+        // Some hosts reject a second payment with the same card and amount.
+        AcquirerOperation second =
+            operation.toBuilder().setAmount(operation.getAmount() + 1).build();
+        new AcquirerCheck(profile, connection, renewOperation(second), output).tryCapture(sale);
+      }
     }
   }
 
+  /** Gives {@code operation} the present time and a reference of shard 0, which no payment has. */
+  private static AcquirerOperation renewOperation(AcquirerOperation operation) {
+    return operation.toBuilder()
+        .setReference(References.createReference(0, new SecureRandom().nextLong(1, MAX_SEQUENCE)))
+        .setCreatedAtMs(System.currentTimeMillis())
+        .build();
+  }
+
   private void trySale(AuthorizeCall sale) throws InterruptedException {
-    String reference = AcquirerReferences.formatReference(operation.getReference());
-    AcquirerResult result =
-        sendCall(AcquirerCall.newBuilder().setAuthorize(sale.toBuilder().setOperation(operation)));
+    AcquirerResult result = sendPayment("sale", "sale", sale.toBuilder());
     boolean isApproved = result.getStatus() == Status.APPROVED;
-    reportStep("sale", isApproved, describeResult(result) + ", reference " + reference);
-    boolean isRefused = List.of(Status.DECLINED, Status.REJECTED).contains(result.getStatus());
-    if (isRefused && result.getTransactionsCount() == 0) {
-      throw new OperationException("The host refused the sale, so the other steps were skipped");
-    }
+
     AcquirerResult inquiry = awaitInquiry();
     boolean isFound =
         inquiry.getStatus() == Status.APPROVED
             && (!isApproved || inquiry.getTransactionId() == result.getTransactionId());
     reportStep("inquiry", isFound, describeResult(inquiry));
-    AcquirerResult reversal = reverseSale(isApproved ? result : inquiry);
+
+    finishPayment("sale", isApproved ? result : inquiry, isApproved && isFound);
+  }
+
+  private void tryCapture(AuthorizeCall card) throws InterruptedException {
+    kind = TransactionKind.TRANSACTION_KIND_AUTHORIZATION;
+    AcquirerResult result =
+        sendPayment("hold", "authorization", card.toBuilder().setAuthorizationOnly(true));
+    if (result.getStatus() != Status.APPROVED) {
+      finishPayment("authorization", awaitInquiry(), false);
+      return;
+    }
+    AcquirerCall.Builder call = AcquirerCall.newBuilder();
+    call.getCaptureBuilder()
+        .setOperation(renewOperation(operation))
+        .setAuthorizationTransactionId(result.getTransactionId())
+        .setAuthorizationTransactionText(result.getTransactionText());
+    AcquirerResult capture = sendCall(call);
+    boolean isCaptured = capture.getStatus() == Status.APPROVED;
+    reportStep("capture", isCaptured, describeResult(capture));
+
+    finishPayment("authorization", result, isCaptured);
+  }
+
+  /** Throws if the host certainly holds nothing. */
+  private AcquirerResult sendPayment(String step, String subject, AuthorizeCall.Builder payment)
+      throws InterruptedException {
+    AcquirerResult result =
+        sendCall(AcquirerCall.newBuilder().setAuthorize(payment.setOperation(operation)));
+    reportStep(
+        step,
+        result.getStatus() == Status.APPROVED,
+        describeResult(result) + ", reference " + formatReference());
+    boolean isRefused = List.of(Status.DECLINED, Status.REJECTED).contains(result.getStatus());
+    if (isRefused && result.getTransactionsCount() == 0) {
+      throw new OperationException(
+          "The host refused the " + subject + ", so the other steps were skipped");
+    }
+    return result;
+  }
+
+  private void finishPayment(String subject, AcquirerResult approval, boolean havePassed)
+      throws InterruptedException {
+    AcquirerResult reversal = reversePayment(approval);
     boolean isReversed =
         reversal.getStatus() == Status.MATCHED || reversal.getStatus() == Status.ACCEPTED;
     reportStep("reversal", isReversed, describeResult(reversal));
     if (!isReversed) {
       throw new OperationException(
-          "The card may be charged; ask the acquirer to void reference " + reference);
+          "The card may be charged; ask the acquirer to void reference " + formatReference());
     }
-    if (!isApproved || !isFound) {
-      throw new OperationException("A step failed; the sale was reversed");
+    if (!havePassed) {
+      throw new OperationException("A step failed; the " + subject + " was reversed");
     }
+  }
+
+  private String formatReference() {
+    return AcquirerReferences.formatReference(operation.getReference());
   }
 
   private AcquirerResult awaitInquiry() throws InterruptedException {
     long deadlineNanos =
         System.nanoTime() + MILLISECONDS.toNanos(profile.recovery().visibilityLagMs());
     AcquirerCall.Builder call = AcquirerCall.newBuilder();
-    call.getInquireBuilder().setReference(operation.getReference()).setOperation(operation);
+    call.getInquireBuilder()
+        .setReference(operation.getReference())
+        .setOperation(operation)
+        .setOriginalKind(kind);
     while (true) {
       boolean isLast = System.nanoTime() - deadlineNanos >= 0;
       AcquirerResult result = sendCall(call);
@@ -113,10 +171,11 @@ public final class AcquirerCheck {
     }
   }
 
-  private AcquirerResult reverseSale(AcquirerResult approval) throws InterruptedException {
+  private AcquirerResult reversePayment(AcquirerResult approval) throws InterruptedException {
     AcquirerCall.Builder call = AcquirerCall.newBuilder();
     call.getReverseBuilder()
         .setOperation(operation)
+        .setOriginalKind(kind)
         .setTransactionId(approval.getTransactionId())
         .setTransactionText(approval.getTransactionText());
     if (profile.recovery().reversalKey() == AcquirerProfile.ReversalKey.REFERENCE_AND_CARD) {

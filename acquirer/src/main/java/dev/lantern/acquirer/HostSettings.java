@@ -7,6 +7,7 @@ import dev.lantern.acquirer.iso.dialect.Dialect;
 import dev.lantern.acquirer.iso.dialect.DialectFile;
 import dev.lantern.acquirer.iso.dialect.MacSettings;
 import dev.lantern.acquirer.iso.dialect.MessageKind;
+import dev.lantern.acquirer.iso.dialect.Variable;
 import dev.lantern.acquirer.iso.wire.MacKeys;
 import dev.lantern.acquirer.link.AcquirerLink;
 import dev.lantern.acquirer.link.CallContext;
@@ -21,6 +22,7 @@ import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.security.TlsIdentity;
 import dev.lantern.payments.acquirer.PaymentTraits;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -90,6 +92,29 @@ public final class HostSettings {
     return tlsContext;
   }
 
+  /**
+   * Throws {@link IllegalArgumentException} if, after the change of a merchant's profile from
+   * {@code old} to {@code changed}, a call of that merchant to this host could not be sent.
+   */
+  public void checkProfileChange(CardAcceptor old, CardAcceptor changed) {
+    if (dialect == null) {
+      return;
+    }
+    String prefix = "acquirer " + profile.name();
+    // Earlier payments keep their ids, but have the current category.
+    if (dialect.requiredMerchantValues().contains(Variable.MERCHANT_CATEGORY)
+        && !old.getCategory().isEmpty()
+        && changed.getCategory().isEmpty()) {
+      throw new IllegalArgumentException(
+          prefix + " requires a category, so it can be replaced but not removed");
+    }
+    try {
+      dialect.checkMerchant(profile.name(), changed);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(prefix + ": " + e.getMessage(), e);
+    }
+  }
+
   /** Returns whether the host has the message of {@code payment}, and knows its merchant. */
   boolean supportsPayment(PaymentTraits payment, CallContext context) {
     if (dialect == null) {
@@ -102,7 +127,12 @@ public final class HostSettings {
           case VERIFICATION -> MessageKind.VERIFICATION;
         };
     return dialect.messages().containsKey(kind)
-        && dialect.acceptsMerchant(payment.merchant(), context);
+        && (dialect.requiredMerchantValues().isEmpty()
+            || dialect.acceptsMerchant(context.getMerchant(payment.merchant(), 0)));
+  }
+
+  boolean supportsCapture() {
+    return dialect == null || dialect.messages().containsKey(MessageKind.AUTHORIZATION);
   }
 
   /** Returns false if {@code call} needs an optional message that the dialect lacks. */

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "test",
     description = {
-      "Check an acquirer's files, and try a sign-on, a sale, an inquiry and a reversal.",
+      "Check an acquirer's files, and try a sign-on, a sale, an inquiry, a capture and reversals.",
       "It needs no running cluster. Run it on a gateway's machine."
     })
 final class AcquirerTestCommand implements Callable<Integer> {

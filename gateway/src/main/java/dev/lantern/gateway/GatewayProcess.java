@@ -151,7 +151,11 @@ public final class GatewayProcess {
     firstLoop.runAndWait(() ->
         new MerchantSynchronizer(firstLoop, firstWorker.getShardClient(), apiSettings.merchants())
             .start());
-    new MerchantRoutes(firstLoop, firstWorker.getShardClient(), apiSettings.merchants())
+    new MerchantRoutes(
+            firstLoop,
+            firstWorker.getShardClient(),
+            apiSettings.merchants(),
+            runtime.getConfiguration().acquirers())
         .addRoutes(runtime.getAdminServer());
     // A gateway without a lease may be cut off from the current leaders, and would time out.
     runtime

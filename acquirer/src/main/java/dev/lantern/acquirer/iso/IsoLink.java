@@ -9,6 +9,7 @@ import dev.lantern.acquirer.iso.wire.IsoMessage;
 import dev.lantern.acquirer.iso.wire.MacKeys;
 import dev.lantern.acquirer.link.AcquirerLink;
 import dev.lantern.acquirer.link.CallContext;
+import dev.lantern.acquirer.link.MerchantIdentity;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
@@ -182,17 +183,17 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   }
 
   /**
-   * A reversal by id is sent even if the profile has lost a required value. It can void no other
+   * A reversal by id is sent even if the profile lacks a required value. It can void no other
    * transaction, and the host's refusal raises an exception, which an unsent call never does.
    */
   private boolean canIdentifyMerchant(AcquirerCall call) {
-    int merchant = call.getMerchant();
-    if (merchant == 0 || dialect.acceptsMerchant(merchant, context)) {
+    MerchantIdentity merchant = context.getMerchant(call);
+    if (call.getMerchant() == 0 || dialect.acceptsMerchant(merchant)) {
       return true;
     }
     // A gateway that has just started may not know the merchant yet.
     return call.getReverse().getTransactionId() != 0
-        && !context.getMerchant(merchant).acceptor().equals(CardAcceptor.getDefaultInstance());
+        && !merchant.acceptor().equals(CardAcceptor.getDefaultInstance());
   }
 
   private void handleMessage(IsoMessage message, ByteBuf bytes) {

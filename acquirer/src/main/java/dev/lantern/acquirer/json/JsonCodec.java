@@ -32,7 +32,7 @@ public final class JsonCodec {
   public static byte[] encodeCall(AcquirerCall call, CallContext context) {
     ByteString encryptedCard = call.getReverse().getEncryptedCard();
     String cardNumber = encryptedCard.isEmpty() ? "" : context.cardDecryptor().apply(encryptedCard);
-    MerchantIdentity merchant = context.getMerchant(call.getMerchant());
+    MerchantIdentity merchant = context.getMerchant(call);
     return JsonText.writeDocument(json -> {
       writeCall(json, call, context);
       JsonText.writeText(json, "card_number", cardNumber);
@@ -146,7 +146,11 @@ public final class JsonCodec {
         JsonRows.writeTransactions(
             json,
             call.getUploadBatchPart().getItemsList(),
-            merchant -> context.getMerchant(merchant).account().getMerchantId());
+            line ->
+                context
+                    .getMerchant(line.getMerchant(), line.getAccountRevision())
+                    .account()
+                    .getMerchantId());
       }
       case CLOSE_BATCH -> writeBatchClose(json, call.getCloseBatch());
       case INQUIRE_BATCH ->

@@ -5,7 +5,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 
@@ -20,7 +20,9 @@ public final class JsonRows {
 
   /** Like {@link #writeTransactions(JsonGenerator, List)}, with each merchant's id, if any. */
   static void writeTransactions(
-      JsonGenerator json, List<AcquirerTransaction> rows, IntFunction<String> merchantIds) {
+      JsonGenerator json,
+      List<AcquirerTransaction> rows,
+      Function<AcquirerTransaction, String> merchantIds) {
     if (rows.isEmpty()) {
       return;
     }
@@ -30,7 +32,7 @@ public final class JsonRows {
       json.writeStringProperty("kind", EnumLabels.TRANSACTION_KINDS.getLabel(row.getKind()));
       json.writeStringProperty("reference", AcquirerReferences.formatReference(row.getReference()));
       JsonText.writeTransactionId(json, row.getTransactionId(), row.getTransactionText());
-      JsonText.writeText(json, "merchant_id", merchantIds.apply(row.getMerchant()));
+      JsonText.writeText(json, "merchant_id", merchantIds.apply(row));
       json.writeNumberProperty("amount", row.getAmount());
       json.writeStringProperty("currency", row.getCurrency());
       if (row.getIsSettled()) {

@@ -99,9 +99,9 @@ final class MerchantClient implements AutoCloseable {
         MerchantView.class);
   }
 
-  void changeProfiles(List<ProfileChange> changes) {
+  void changeProfiles(List<ProfileChange> changes, boolean isDryRun) {
     admin.post(
-        MerchantAdminApi.PROFILES_PATH,
+        MerchantAdminApi.PROFILES_PATH + (isDryRun ? "?dry_run=true" : ""),
         new ProfilesRequest(createOperationId(), changes),
         Object.class);
   }

@@ -50,25 +50,30 @@ final class ProfileImportCommand implements Callable<Integer> {
       UnaryOperator<String> resolver = createResolver(client);
       List<Row> rows =
           csv.parseFile(text -> ProfileCsvReader.parseProfiles(text, acquirers, resolver));
-      for (int start = 0; start < rows.size(); start += MerchantRegistry.MAX_CHUNK_SIZE) {
-        importRows(
-            client,
-            rows.subList(start, Math.min(rows.size(), start + MerchantRegistry.MAX_CHUNK_SIZE)));
-      }
+      // Only a gateway has the dialects, which limit the ids.
+      sendRows(client, rows, /* isDryRun= */ true);
+      sendRows(client, rows, /* isDryRun= */ false);
       System.err.println("Imported " + rows.size() + " rows");
     }
     return 0;
   }
 
-  private static void importRows(MerchantClient client, List<Row> rows) {
-    try {
-      client.changeProfiles(
-          rows.stream().map(row -> new ProfileChange(row.merchant(), row.profile())).toList());
-    } catch (AdminException e) {
-      throw new OperationException(
-          "%s\nThe rows before row %d were imported. Repeat the command for the others."
-              .formatted(e.getMessage(), rows.getFirst().rowNumber()),
-          e);
+  private static void sendRows(MerchantClient client, List<Row> rows, boolean isDryRun) {
+    for (int start = 0; start < rows.size(); start += MerchantRegistry.MAX_CHUNK_SIZE) {
+      List<Row> chunk =
+          rows.subList(start, Math.min(rows.size(), start + MerchantRegistry.MAX_CHUNK_SIZE));
+      try {
+        client.changeProfiles(
+            chunk.stream().map(row -> new ProfileChange(row.merchant(), row.profile())).toList(),
+            isDryRun);
+      } catch (AdminException e) {
+        String consequence =
+            isDryRun
+                ? "Nothing was imported."
+                : "The rows before row %d were imported. Repeat the command for the others."
+                    .formatted(chunk.getFirst().rowNumber());
+        throw new OperationException(e.getMessage() + "\n" + consequence, e);
+      }
     }
   }
 

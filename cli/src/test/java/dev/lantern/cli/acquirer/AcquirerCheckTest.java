@@ -62,7 +62,11 @@ final class AcquirerCheckTest {
 
     runSteps(fixture.credentials);
 
-    assertThat(output).hasSize(4).allMatch(line -> line.matches("\\S+ +ok.*"));
+    assertThat(output).hasSize(7).allMatch(line -> line.matches("\\S+ +ok.*"));
+    assertThat(output.get(5)).startsWith("capture");
+    assertThat(fixture.host.getLedger().getTransactions())
+        .hasSize(2)
+        .allMatch(Transaction::isReversed);
     assertThat(output.get(1)).contains("approved as tx-5a00/Q");
     Transaction transaction = fixture.host.getLedger().getTransactions().getFirst();
     assertThat(transaction.isReversed()).isTrue();

@@ -11,6 +11,7 @@ import dev.lantern.common.Json;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.sandbox.cluster.ClusterHealth;
+import dev.lantern.sandbox.cluster.Launcher;
 import dev.lantern.sandbox.cluster.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,7 +72,7 @@ final class IndependentHostIT {
     try (HostFixture fixture = new HostFixture(directory)) {
       IndependentHost host = fixture.host;
       connectHost(fixture, directory);
-      long refundAmount = sendFollowUpsAndFaults();
+      long refundAmount = sendFollowUpsAndFaults(directory);
       checkSignOff(host);
       runTakeover(host);
       sendPayment(STRANGER, lastAmount.incrementAndGet(), "");
@@ -125,7 +126,7 @@ final class IndependentHostIT {
         StandardOpenOption.APPEND);
     assertThat(
             cluster.runCommand("acquirer", "test", NAME, "--merchant-id", MERCHANT_IDS.getFirst()))
-        .contains("reversal  ok");
+        .contains("reversal  ok", "capture   ok");
     for (String fault : List.of("kill a", "kill b", "restart a", "restart b")) {
       cluster.injectFault(fault);
     }
@@ -148,8 +149,8 @@ final class IndependentHostIT {
         "the witnesses know the acquirer",
         TIMEOUT,
         () -> cluster.runCommand("acquirer", "list").contains(NAME));
+    cluster.runCommand("acquirer", "set", NAME, "--weight", "10", "--reason", "test");
     List.of(
-            NAME + " --weight 10",
             "a --merchants " + MerchantIds.formatId(STRANGER + 1),
             "b --maintenance on",
             "c --weight 0",
@@ -162,8 +163,10 @@ final class IndependentHostIT {
   }
 
   /** Each of these makes Lantern name a transaction by the host's opaque id. */
-  private long sendFollowUpsAndFaults() {
+  private long sendFollowUpsAndFaults(Path directory) throws IOException {
     String captured = obtainApproval(0, "&capture_method=manual");
+    // The host does not know this id, so the capture and the refund need the payment's own.
+    importMerchantId(directory, "LATER");
     assertThat(post(0, PAYMENTS + "/" + captured + "/capture", "").path("status").asString())
         .isEqualTo("succeeded");
     long refundAmount = 500;
@@ -172,6 +175,9 @@ final class IndependentHostIT {
                 .path("status")
                 .asString())
         .isEqualTo("succeeded");
+    importMerchantId(directory, MERCHANT_IDS.getFirst());
+    Launcher.Result refusal = runImport(directory, "X".repeat(16));
+    assertThat(refusal.errorOutput()).contains("acquirer bank: field 42", "Nothing was imported");
     String canceled = obtainApproval(1, "&capture_method=manual");
     outcomesByAmount.remove(lastAmount.get());
     assertThat(post(1, PAYMENTS + "/" + canceled + "/cancel", "").path("status").asString())
@@ -185,6 +191,23 @@ final class IndependentHostIT {
             assertThat(sendPayment(0, amount, "").path("outcome").asString())
                 .isEqualTo("approved"));
     return refundAmount;
+  }
+
+  private void importMerchantId(Path directory, String merchantId) throws IOException {
+    assertThat(runImport(directory, merchantId).exitCode()).isZero();
+    Polling.waitUntil(
+        "the gateway has the id",
+        TIMEOUT,
+        () -> cluster.runCommand("merchant", "show", MerchantIds.formatId(1)).contains(merchantId));
+  }
+
+  private Launcher.Result runImport(Path directory, String merchantId) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("id.csv"),
+            "merchant,acquirer,merchant_id\n%s,bank,%s\n"
+                .formatted(MerchantIds.formatId(1), merchantId));
+    return cluster.getSandbox().runCommand("merchant", "import-profiles", file.toString());
   }
 
   private void checkSignOff(IndependentHost host) {

@@ -8,6 +8,7 @@ import dev.lantern.gateway.validation.CardUsageParameters;
 import dev.lantern.gateway.validation.PaymentParameters;
 import dev.lantern.gateway.validation.StatementDescriptors;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
+import dev.lantern.payments.merchants.AcceptorChanges;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.operation.AuthorizationLifetimes;
 import dev.lantern.payments.proto.FeeTerms;
@@ -68,6 +69,11 @@ record PaymentSubmitter(
     AuthorizeCall authorization = card.toAuthorizeCall(payment.details());
     if (payment.isManualCapture() && format.hasFormat4()) {
       operation.setLifetimeMs(AuthorizationLifetimes.selectLifetimeMs(authorization));
+    }
+    if (format.hasFormat4()) {
+      operation.setAccountRevision(
+          AcceptorChanges.getAccountRevision(
+              merchants.getAcceptor(submission.call().getMerchant().number())));
     }
     if (merchants.findFeeTerms(submission.call().getMerchant(), payment.currency().code())
         instanceof FeeTerms terms) {

@@ -31,6 +31,7 @@ public final class Attempts {
     return request
         .setKind(parent.getKind())
         .setMerchant(parent.getMerchant())
+        .setAccountRevision(parent.getAccountRevision())
         .setIdempotencyKey(ByteString.copyFromUtf8(key))
         .setAmount(parent.getAmount())
         .setCurrency(parent.getCurrency())

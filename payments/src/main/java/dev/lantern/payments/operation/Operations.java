@@ -221,7 +221,8 @@ public final class Operations {
     AcquirerCall.Builder call =
         AcquirerCall.newBuilder()
             .setAcquirer(operation.getAcquirer())
-            .setMerchant(operation.getMerchant());
+            .setMerchant(operation.getMerchant())
+            .setAccountRevision(operation.getAccountRevision());
     AcquirerOperation fixedFields = toAcquirerOperation(operation);
     switch (operation.getKind()) {
       case SALE, AUTHORIZATION ->

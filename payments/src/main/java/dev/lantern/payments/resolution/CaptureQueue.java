@@ -61,7 +61,10 @@ public final class CaptureQueue {
       CaptureEntry entry =
           CaptureEntry.newBuilder()
               .setAcquirer(sale.getAcquirer())
-              .setSale(Transactions.toTransaction(sale).toBuilder().setMerchant(sale.getMerchant()))
+              .setSale(
+                  Transactions.toTransaction(sale).toBuilder()
+                      .setMerchant(sale.getMerchant())
+                      .setAccountRevision(sale.getAccountRevision()))
               .build();
       putEntry(entry);
       onAdded.accept(entry);

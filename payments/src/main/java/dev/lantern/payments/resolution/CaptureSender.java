@@ -200,7 +200,10 @@ public final class CaptureSender {
               .setCurrency(sale.getCurrency())
               .build();
       AcquirerCall.Builder call =
-          AcquirerCall.newBuilder().setAcquirer(acquirer).setMerchant(sale.getMerchant());
+          AcquirerCall.newBuilder()
+              .setAcquirer(acquirer)
+              .setMerchant(sale.getMerchant())
+              .setAccountRevision(sale.getAccountRevision());
       if (isVerifying) {
         call.getInquireBuilder()
             .setReference(capture.getReference())

@@ -15,7 +15,8 @@ final class Inquiries {
     AcquirerCall.Builder call =
         AcquirerCall.newBuilder()
             .setAcquirer(operation.getAcquirer())
-            .setMerchant(operation.getMerchant());
+            .setMerchant(operation.getMerchant())
+            .setAccountRevision(operation.getAccountRevision());
     call.getInquireBuilder()
         .setReference(original.getReference())
         .setOperation(original)

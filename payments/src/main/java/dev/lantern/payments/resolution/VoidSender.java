@@ -162,7 +162,8 @@ public final class VoidSender {
         call.getInquireBuilder().setReference(entry.getReference());
       } else {
         call.setReverse(createReversal())
-            .setMerchant(operation == null ? 0 : operation.getMerchant());
+            .setMerchant(operation == null ? 0 : operation.getMerchant())
+            .setAccountRevision(operation == null ? 0 : operation.getAccountRevision());
       }
       callCount++;
       return RecoveryCall.newBuilder().setCall(call);

@@ -115,12 +115,9 @@ final class DuplicateInquiries {
       List<QueuedPayment> round = new ArrayList<>();
       for (Operation payment :
           cursor.readPayments(computeReadCount(maxCount), lastRoundMs - minAgeMs)) {
+        // A payment can stay queued for long, and its inquiry needs none of these large fields.
         Operation inquiryFields =
-            Operation.newBuilder()
-                .setAcquirer(acquirer)
-                .setReference(payment.getReference())
-                .setCreatedAtMs(payment.getCreatedAtMs())
-                .build();
+            payment.toBuilder().clearDetails().clearEncryptedCard().clearIdempotencyKey().build();
         round.add(new QueuedPayment(inquiryFields, 0, answerCount));
       }
       while (round.size() < maxCount && !retries.isEmpty()) {

@@ -200,6 +200,7 @@ final class PaymentLifecycle {
             .setAmount(request.getAmount() > 0 ? request.getAmount() : remainingAmount)
             .setCurrency(payment.getCurrency())
             .setAcquirer(payment.getAcquirer())
+            .setAccountRevision(payment.getAccountRevision())
             .setOriginalTransactionId(getChargeTransactionId(payment, state))
             .setOriginalTransactionText(getChargeTransactionText(payment, state))
             .build());

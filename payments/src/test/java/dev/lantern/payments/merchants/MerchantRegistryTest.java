@@ -107,7 +107,26 @@ final class MerchantRegistryTest {
 
     synchronizeDirectory();
     CardAcceptor.Builder expected = CardAcceptor.newBuilder().setCategory("5411").setCity("Oslo");
-    expected.addAccountsBuilder().setAcquirer("y").setMerchantId("Z").setTerminalId("T");
+    expected.setAccountChangeCount(3);
+    expected
+        .addAccountsBuilder()
+        .setAcquirer("y")
+        .setMerchantId("Z")
+        .setTerminalId("T")
+        .setFirstRevision(4);
+    expected
+        .addFormerAccountsBuilder()
+        .setAcquirer("x")
+        .setMerchantId("X")
+        .setFirstRevision(3)
+        .setEndRevision(4);
+    expected
+        .addFormerAccountsBuilder()
+        .setAcquirer("y")
+        .setMerchantId("Y")
+        .setTerminalId("T")
+        .setFirstRevision(2)
+        .setEndRevision(4);
     assertThat(directory.getAcceptor(1)).isEqualTo(expected.build());
   }
 

@@ -38,7 +38,7 @@ final class CallValues {
     this.context = context;
     this.rows = rows;
     this.card = call.getAuthorize();
-    this.merchant = context.getMerchant(call.getMerchant());
+    this.merchant = context.getMerchant(call);
     this.operation =
         switch (call.getKindCase()) {
           case AUTHORIZE -> card.getOperation();
@@ -195,7 +195,10 @@ final class CallValues {
 
   /** A row has the variables that the reversal of its transaction would have. */
   private static AcquirerCall describeTransaction(AcquirerTransaction transaction) {
-    AcquirerCall.Builder call = AcquirerCall.newBuilder().setMerchant(transaction.getMerchant());
+    AcquirerCall.Builder call =
+        AcquirerCall.newBuilder()
+            .setMerchant(transaction.getMerchant())
+            .setAccountRevision(transaction.getAccountRevision());
     call.getReverseBuilder()
         .setOriginalKind(transaction.getKind())
         .setTransactionId(transaction.getTransactionId())

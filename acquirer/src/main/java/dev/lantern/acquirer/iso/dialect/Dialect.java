@@ -3,6 +3,7 @@ package dev.lantern.acquirer.iso.dialect;
 import dev.lantern.acquirer.iso.wire.WireFormat;
 import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.acquirer.link.MerchantIdentity;
+import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,16 @@ public record Dialect(
   }
 
   /**
-   * Returns whether the merchant with {@code number} has the identifiers that the host requires.
+   * Throws {@link IllegalArgumentException} if a message could not carry the values of {@code
+   * acceptor} and of its account at {@code acquirer}.
    */
-  public boolean acceptsMerchant(int number, CallContext context) {
-    if (requiredMerchantValues.isEmpty()) {
-      return true;
-    }
-    MerchantIdentity merchant = context.getMerchant(number);
+  public void checkMerchant(String acquirer, CardAcceptor acceptor) {
+    CallContext context = SampleCalls.createContext(acquirer, acceptor);
+    messages.values().forEach(message -> message.checkMerchant(context));
+  }
+
+  /** Returns whether {@code merchant} has the identifiers that the host requires. */
+  public boolean acceptsMerchant(MerchantIdentity merchant) {
     return isSatisfied(Variable.MERCHANT_ID, merchant.account().getMerchantId())
         && isSatisfied(Variable.TERMINAL_ID, merchant.account().getTerminalId())
         && isSatisfied(Variable.MERCHANT_CATEGORY, merchant.acceptor().getCategory());

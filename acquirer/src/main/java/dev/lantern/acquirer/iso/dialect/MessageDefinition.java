@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,6 +18,17 @@ import java.util.stream.Collectors;
 /** One request of a dialect, and its response. */
 public final class MessageDefinition {
   private static final int PROCESSING_CODE = 3;
+
+  /** The variables that can hold a value of a profile that is never truncated. */
+  private static final Set<Variable> PROFILE_VARIABLES =
+      EnumSet.of(
+          Variable.MERCHANT_ID,
+          Variable.TERMINAL_ID,
+          Variable.MERCHANT_CATEGORY,
+          Variable.MERCHANT_COUNTRY,
+          Variable.MERCHANT_POSTAL_CODE,
+          Variable.ENTRY_MODE,
+          Variable.TRANSACTIONS);
 
   /** A field's value is the concatenation of its parts. */
   private record Field(int number, List<Template> parts, YamlNode position) {
@@ -36,6 +48,7 @@ public final class MessageDefinition {
   private final int repeatType;
   private final int responseType;
   private final List<Field> fields = new ArrayList<>();
+  private final List<Field> profileFields;
   private final int[] matchFields;
   private final ResponseReader reader;
   private final String processingCode;
@@ -59,6 +72,10 @@ public final class MessageDefinition {
         message.getOrDefault(
             "response_type", MessageDefinition::parseType, IsoMessage.getResponseType(type));
     message.getChild("fields").getEntries().forEach((key, node) -> addField(key, node, scope));
+    profileFields =
+        fields.stream()
+            .filter(field -> !Collections.disjoint(getVariables(List.of(field)), PROFILE_VARIABLES))
+            .toList();
     YamlNode match =
         message.findChild("match") instanceof YamlNode own ? own : root.getChild("match");
     matchFields =
@@ -131,6 +148,33 @@ public final class MessageDefinition {
 
   Set<Variable> getVariables() {
     return getVariables(fields);
+  }
+
+  /** Throws {@link IllegalArgumentException} if a value of the context's merchant does not fit. */
+  void checkMerchant(CallContext context) {
+    for (Field field : profileFields) {
+      try {
+        String value =
+            field.render(
+                new CallValues(
+                    SampleCalls.createCall(kind, 0), SampleCalls.CALL_ID, context, rows));
+        if (!value.isEmpty()) {
+          new IsoMessage(format, type).setField(field.number(), value);
+        }
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "field %d of messages.%s cannot hold %s: %s"
+                .formatted(
+                    field.number(),
+                    kind.getName(),
+                    getVariables(List.of(field)).stream()
+                        .map(YamlNode::formatConstant)
+                        .sorted()
+                        .toList(),
+                    e.getMessage()),
+            e);
+      }
+    }
   }
 
   /** Refuses this {@code message} if its response could decide an open call of {@code other}. */

@@ -31,7 +31,7 @@ final class SampleCalls {
           .addAccounts(AcquirerAccount.newBuilder().setMerchantId("1").setTerminalId("1"))
           .build();
 
-  static final CallContext CONTEXT = new CallContext("", _ -> ACCEPTOR, _ -> "", () -> TIME_MS);
+  static final CallContext CONTEXT = createContext("", ACCEPTOR);
 
   private static final AcquirerOperation OPERATION =
       AcquirerOperation.newBuilder()
@@ -43,12 +43,16 @@ final class SampleCalls {
 
   private SampleCalls() {}
 
+  static CallContext createContext(String acquirer, CardAcceptor acceptor) {
+    return new CallContext(acquirer, _ -> acceptor, _ -> "", () -> TIME_MS);
+  }
+
   /** Returns one call for each entry of a table that {@code kind} can use. */
   static List<AcquirerCall> createCalls(MessageKind kind) {
     return Stream.of(0, 1, 2, 3).map(variant -> createCall(kind, variant)).toList();
   }
 
-  private static AcquirerCall createCall(MessageKind kind, int variant) {
+  static AcquirerCall createCall(MessageKind kind, int variant) {
     AcquirerCall.Builder call = AcquirerCall.newBuilder().setMerchant(1);
     TransactionKind originalKind = TransactionKind.forNumber(variant);
     switch (kind) {
@@ -66,6 +70,15 @@ final class SampleCalls {
               .setReference(OPERATION.getReference())
               .setOperation(OPERATION)
               .setOriginalKind(originalKind);
+      case UPLOAD_BATCH_PART ->
+          call.getUploadBatchPartBuilder()
+              .setBatchId(1)
+              .addItemsBuilder()
+              .setMerchant(1)
+              .setReference(OPERATION.getReference())
+              .setTransactionId(1)
+              .setAmount(OPERATION.getAmount())
+              .setCurrency(OPERATION.getCurrency());
       default -> call.getInquireBatchBuilder().setBatchId(1);
     }
     return call.build();

@@ -66,6 +66,10 @@ public final class HostLedger {
 
   synchronized Map<Integer, String> processRequest(int type, Map<Integer, String> request) {
     IntFunction<String> field = number -> request.getOrDefault(number, "");
+    boolean isPayment = request.containsKey(14);
+    if (!isPayment && request.containsKey(42) && !merchantIds.contains(field.apply(42).strip())) {
+      return Map.of(39, "25");
+    }
     return switch ("%04x %s".formatted(type & ~1, field.apply(3))) {
       case "0200 000000" -> authorizePayment('S', request);
       case "0100 000000" -> authorizePayment('A', request);

@@ -8,10 +8,12 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.acquirer.HostSettings;
 import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.admin.LoopCalls;
+import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.AddKeyRequest;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.CreateRequest;
@@ -22,10 +24,13 @@ import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OperationRequest;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OptionsRequest;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.ProfileChange;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.ProfilesRequest;
+import dev.lantern.payments.acquirer.proto.CardAcceptor;
+import dev.lantern.payments.merchants.AcceptorChanges;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.merchants.MerchantRegistry;
+import dev.lantern.payments.merchants.proto.AcceptorChange;
 import dev.lantern.payments.merchants.proto.ApiKeyRecord;
 import dev.lantern.payments.merchants.proto.ChunkResult;
 import dev.lantern.payments.merchants.proto.CreateMerchants;
@@ -37,6 +42,7 @@ import dev.lantern.replication.gateway.ShardClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -55,9 +61,15 @@ public final class MerchantRoutes {
   private final Executor loop;
   private final ShardClient shardClient;
   private final MerchantDirectory directory;
+  private final List<HostSettings> hosts;
 
   /** Creates routes that use {@code shardClient} on its own {@code loop}. */
-  public MerchantRoutes(Executor loop, ShardClient shardClient, MerchantDirectory directory) {
+  public MerchantRoutes(
+      Executor loop,
+      ShardClient shardClient,
+      MerchantDirectory directory,
+      List<AcquirerProfile> acquirers) {
+    this.hosts = acquirers.stream().map(HostSettings::readFiles).toList();
     this.loop = loop;
     this.shardClient = shardClient;
     this.directory = directory;
@@ -181,9 +193,31 @@ public final class MerchantRoutes {
           .addChanges(change.profile().toChange(MerchantAdminApi.parseMerchantId(change.id())));
     }
     requireFormat4("Merchant profiles");
+    checkProfiles(command.getChangeAcceptors().getChangesList());
+    if (request.findQueryParameter("dry_run").filter("true"::equals).isPresent()) {
+      return Map.of("merchant_count", 0);
+    }
     int merchantCount = submitCommand(command.build()).size();
     LOG.info("Changed profiles: count={} client={}", merchantCount, request.getClientAddress());
     return Map.of("merchant_count", merchantCount);
+  }
+
+  private void checkProfiles(List<AcceptorChange> changes) {
+    requireLoaded(directory);
+    Map<Integer, CardAcceptor> acceptorsByNumber = new HashMap<>();
+    for (AcceptorChange change : changes) {
+      CardAcceptor old =
+          acceptorsByNumber.computeIfAbsent(change.getNumber(), directory::getAcceptor);
+      CardAcceptor changed = AcceptorChanges.applyChange(old, change);
+      try {
+        hosts.forEach(host -> host.checkProfileChange(old, changed));
+      } catch (IllegalArgumentException e) {
+        throw new AdminException(
+            HTTP_BAD_REQUEST,
+            "Merchant %s: %s".formatted(MerchantIds.formatId(change.getNumber()), e.getMessage()));
+      }
+      acceptorsByNumber.put(change.getNumber(), changed);
+    }
   }
 
   private void requireFormat4(String subject) {

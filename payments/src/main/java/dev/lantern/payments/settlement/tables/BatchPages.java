@@ -178,7 +178,10 @@ final class BatchPages {
     if (isAdjusted.test(line)) {
       return;
     }
-    page.addItems(line.toBuilder().setMerchant(operation.getMerchant()));
+    page.addItems(
+        line.toBuilder()
+            .setMerchant(operation.getMerchant())
+            .setAccountRevision(operation.getAccountRevision()));
     if (hasSettledEarlier(line, request.getBatchId())) {
       page.addSettledTransactionIds(line.getTransactionId());
     }
