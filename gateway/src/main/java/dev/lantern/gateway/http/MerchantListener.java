@@ -107,7 +107,7 @@ public final class MerchantListener implements AutoCloseable {
     }
     serverChannel = binding.channel();
     acceptorLoop.scheduleWithFixedDelay(
-        this::sweepQueue, 0, QUEUE_SWEEP_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        () -> sweepQueue(System.nanoTime()), 0, QUEUE_SWEEP_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -120,11 +120,19 @@ public final class MerchantListener implements AutoCloseable {
 
   /** {@code prefix} starts the name of each metric. */
   public void registerMetrics(PrometheusRegistry registry, String prefix) {
-    metrics.register(registry, prefix, queue::getSize);
+    metrics.register(registry, prefix, this::getWaitingCount);
   }
 
   public InetSocketAddress getAddress() {
     return (InetSocketAddress) serverChannel.localAddress();
+  }
+
+  int getHandshakeThreadCount() {
+    return handshakers.size();
+  }
+
+  int getWaitingCount() {
+    return queue.getSize();
   }
 
   /** Stops accepting. Accepted connections finish their handshakes, and stay open. */
@@ -145,8 +153,7 @@ public final class MerchantListener implements AutoCloseable {
     AcceptedConnection.of(channel).markAuthenticated();
   }
 
-  private void sweepQueue() {
-    long nowNanos = System.nanoTime();
+  void sweepQueue(long nowNanos) {
     discardWaitingConnections(nowNanos - QUEUE_TIMEOUT_NANOS);
     // At the connection limit, the queue can be too short to contain an overdue connection.
     handshakeDeficit =

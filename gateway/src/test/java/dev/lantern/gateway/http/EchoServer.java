@@ -38,8 +38,8 @@ final class EchoServer implements AutoCloseable {
   final Queue<Boolean> pipelinedFlags = new ConcurrentLinkedQueue<>();
 
   final SSLContext clientContext;
+  final MerchantListener listener;
   private final EventLoopGroup loops;
-  private final MerchantListener listener;
 
   EchoServer(Path directory, int loopCount, HttpLimits limits) throws IOException {
     TestCertificates certificates = TestCertificates.createCertificates(directory, "localhost");
