@@ -13,8 +13,9 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 
 /**
- * The server's end of a connection, for the stand-ins. It validates requests, and passes on their
- * parts. It is not meant for untrusted clients: merchants are served by Netty's own layer.
+ * The server's end of a connection, for the stand-ins and the warm-up. It validates requests, and
+ * passes on their parts. It is not meant for untrusted clients: merchants are served by Netty's own
+ * layer.
  */
 public abstract class Http2Server<S extends Http2Stream> extends Http2Endpoint<S> {
   private static final Http2Headers HEADERS_TOO_LARGE =

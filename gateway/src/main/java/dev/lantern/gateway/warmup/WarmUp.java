@@ -1,6 +1,11 @@
 package dev.lantern.gateway.warmup;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.acquirer.AcquirerMetrics;
+import dev.lantern.acquirer.Acquirers;
+import dev.lantern.acquirer.ConnectorContext;
+import dev.lantern.acquirer.routing.AcquirerHealth;
+import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
@@ -37,25 +42,28 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLParameters;
 
 /**
  * Makes the JIT compile the request path before a takeover needs it, by serving made-up payments
- * through a second instance of that path, from TLS to the attempt logic.
+ * through a second instance of that path, from the merchant's TLS to the acquirer's.
  *
  * <p>It cannot charge anyone, by construction. It receives nothing from the process but the TLS
  * certificate: its loop, lease, merchant and keys are its own, its network has no socket, and its
- * acquirer is {@link SyntheticBackend}.
+ * acquirers are {@link SyntheticAcquirers}.
  */
 public final class WarmUp implements WarmUpRunner.Workload {
   private static final String NODE = WarmUpLoop.ADDRESS.node();
@@ -64,18 +72,21 @@ public final class WarmUp implements WarmUpRunner.Workload {
   private static final int HTTP_2_REQUESTS_PER_CONNECTION = 400;
   private static final int HTTP_1_REQUESTS_PER_CONNECTION = 50;
   private static final long CONNECTION_TIMEOUT_SECONDS = 30;
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final WarmUpLoop warmUpLoop = new WarmUpLoop();
   private final NodeLoop loop = warmUpLoop.getLoop();
   private final SecureRandom random = new SecureRandom();
   private final String apiKey = ApiKeys.generateKey(random, false);
   private final SortedMap<Integer, Integer> responseCountsByStatus = new TreeMap<>();
+  private final AcquirerMetrics acquirerMetrics = new AcquirerMetrics(new PrometheusRegistry());
   private final SslContext http1Context;
   private final SslContext http2Context;
+  private final Acquirers acquirers;
   private final MerchantListener listener;
 
   /**
-   * Opens a temporary loopback port.
+   * Opens temporary loopback ports.
    *
    * @param certificateFile the certificate chain that {@code tls} presents
    */
@@ -83,6 +94,10 @@ public final class WarmUp implements WarmUpRunner.Workload {
     http1Context = TlsContexts.createClientContext(certificateFile);
     http2Context =
         TlsContexts.createClientContext(certificateFile, ApplicationProtocolNames.HTTP_2);
+    List<AcquirerProfile> profiles =
+        new SyntheticAcquirers(loop.getEventLoop(), tls.localContext(), certificateFile)
+            .getProfiles();
+    acquirers = loop.callAndWait(() -> createAcquirers(profiles));
     ConnectionGroup connections =
         new ConnectionGroup(
             loop.getEventLoop(),
@@ -95,6 +110,7 @@ public final class WarmUp implements WarmUpRunner.Workload {
 
   @Override
   public void runRound() {
+    waitForAcquirers();
     runConnection(http1Context, true);
     runConnection(http2Context, false);
   }
@@ -102,11 +118,41 @@ public final class WarmUp implements WarmUpRunner.Workload {
   @Override
   public void close() {
     listener.close();
+    loop.runAndWait(acquirers::close);
     warmUpLoop.close();
+  }
+
+  AcquirerMetrics getAcquirerMetrics() {
+    return acquirerMetrics;
   }
 
   SortedMap<Integer, Integer> getResponseCountsByStatus() {
     return loop.callAndWait(() -> new TreeMap<>(responseCountsByStatus));
+  }
+
+  private void waitForAcquirers() {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(CONNECTION_TIMEOUT_SECONDS);
+    while (acquirers.getReachableAcquirers().size() < AcquirerProfile.Protocol.values().length) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException("The synthetic acquirers are unreachable");
+      }
+      LockSupport.parkNanos(POLL_PERIOD_NANOS);
+    }
+  }
+
+  private Acquirers createAcquirers(List<AcquirerProfile> profiles) {
+    ConnectorContext context =
+        new ConnectorContext(
+            loop,
+            loop.getEventLoop(),
+            Location.A,
+            InetAddress.getLoopbackAddress().getHostAddress(),
+            _ -> {
+              throw new GeneralSecurityException("The warm-up reverses no payment");
+            },
+            new AcquirerHealth(profiles, loop.getMonotonicNanos()),
+            acquirerMetrics);
+    return new Acquirers(profiles, context, /* siteLoopCount= */ 1);
   }
 
   private void runConnection(SslContext context, boolean isHttp1) {
@@ -153,8 +199,9 @@ public final class WarmUp implements WarmUpRunner.Workload {
     ShardClient shardClient = new ShardClient(loop, loop.getRpc(), topology);
     ClusterView view = createView();
     shardClient.updateView(view);
-    SyntheticBackend backend = new SyntheticBackend(loop, loop.getRpc(), SHARD_COUNT);
-    PaymentClient client = new PaymentClient(loop, shardClient, topology, lease, backend, backend);
+    new SyntheticBackend(loop).registerHandlers(loop.getRpc(), SHARD_COUNT);
+    PaymentClient client =
+        new PaymentClient(loop, shardClient, topology, lease, acquirers, acquirers.getRouter());
     RequestPipeline pipeline =
         new RequestPipeline(
             new RequestPipeline.Context(
