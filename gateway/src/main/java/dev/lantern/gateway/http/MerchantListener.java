@@ -74,10 +74,10 @@ public final class MerchantListener implements AutoCloseable {
   public MerchantListener(
       InetSocketAddress address, MerchantTls tls, List<ConnectionGroup> groups) {
     this.groups = groups;
-    // The cores that the worker loops leave.
+    // One for each core, since a thread gets only the spare time of the core that it waits on.
     int threadCount =
         Math.clamp(
-            Runtime.getRuntime().availableProcessors() - (long) groups.size(),
+            Runtime.getRuntime().availableProcessors(),
             groups.size(),
             MAX_HANDSHAKE_THREADS_PER_GROUP * groups.size());
     long bytesPerThread =
