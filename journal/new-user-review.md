@@ -1,92 +1,64 @@
 # Review as a new user
 
-A model that wrote none of the code ran this review. It followed the README and the guides as a
-merchant's developer and as an on-call engineer, and made over 100 ordinary mistakes: wrong options,
-missing files, a used port, a stopped cluster and malformed requests. The deployment guide has
-[its own record](separate-machines.md).
+A model-run reader that wrote none of the code tried 0.4.0 from a fresh clone, with only the README and `docs/`.
+The deployment guide has [its own record](separate-machines.md).
 
-The machine was an 8-core virtual machine whose default `java` was version 17. Its Maven repository
-was already filled, so no time here includes downloads. Every time is from a single run.
+The machine had 32 cores and a load average of about 130, and its Maven repository was already filled. Each time is from one run.
+The sandbox had its own `--base-port` and `--acquirer-lag-scale 0.1`, and the demo ran at 50 payments a second.
 
-## What worked as written
+## What was tried
 
-| Guide | Run |
+| Task | Result |
 | --- | --- |
-| README | The demo from a clone of a local git bundle: 88 s with the build. The `curl` example gave the same payment from site b after `kill a`. |
-| Demo | `kill a`, `kill b` and `cut-witness a` passed from the archive, unpacked at a path with a space. Ctrl-C on a terminal, during the start and under load, left no process and no directory. |
-| API | The ten test tokens, form and JSON bodies, HTTP/1.1 and HTTP/2 at the site and gateway URLs, capture, refund, lists, and the Java and Node examples. |
-| Webhooks | An event arrived 80 ms after the payment's response, and `openssl` confirmed its signature. |
-| Merchants | 40,000 rows with a title row, semicolons and CRLF. A disabled merchant got 401 half a second after the command returned. |
-| Settlement | Close, batches, reconciliation and the three reports. The reports' net amounts add up to the merchant's available balance. |
-| Operations | Switchover both ways, retiring and reinstating a wiped site, the recovery hold, rebuilding three erased witnesses, card key rotation. |
-| Backup | A restore with one payment in the gap: the cluster refused payments, and `reconcile` listed exactly that payment as `unknown_reference`. |
-| Benchmarks | The example of `load`, `cut-witness a` and `verify`, and `bench throughput` at 1,000/s. |
-| Monitoring | A running cluster exports the documented metrics. `promtool` accepts the 27 rules, and each has a runbook entry. |
+| The README's demo | 10 checks passed, none failed, and 12 were not exercised |
+| The README's payment | The build took 166 s, and `dev up` 51 s. After `kill a`, the retry got the same body from site b in 1.5 s |
+| Bringing site a back | `restart a` worked, and so did a second `dev up`. A switchover made it active again |
+| A two-step payment: a decline, another card, a partial capture and a refund | As documented. So were a saved card, a renewal and the Node example |
+| Webhooks | 17 events arrived, each with a valid signature |
+| Closing the batches | 11 s, without a difference |
+| Payouts | 72.99 USD, the sum of the merchant's charges less its refund. A later run made 464 payouts, which `verify` matched with the bank files |
+| `kill a` at 60 payments a second | No error among 7,776 payments. 4 were voided and 65 late, or 1.15 s of traffic. The console's picture is from this run |
+| A new acquirer entry | `acquirer test` passed against a simulator, and `acquirer set` changed an existing acquirer's rules |
+| The release archive | Built in 172 s. Unpacked elsewhere, its demo passed 10 checks and failed none |
 
-Generated variants of the input files, as editors and spreadsheets save them, found no misreading.
-Of 47 CSV variants, 40 were read and 7 invalid ones were rejected with their cause. Of 32
-configuration variants, 19 were read and 13 invalid ones were rejected.
+Not run: `bin/test`, `bin/check`, the Java example, the card field, and installing the JDK with micromamba.
 
-## Findings in the product
+## Findings that were fixed
 
 | Finding | Fix |
 | --- | --- |
-| With the standard output on a full disk, commands exited with 0. `merchant create` thus lost the only copy of a key silently. | They exit with 1. |
-| In the C locale, `merchant create --name 'Café Süd'` stored replacement characters, and a merchant cannot be renamed. | An argument that the locale cannot decode is a usage error. |
-| After `cut-witness a`, operator commands went to whichever gateway answered a ping first. Those of site a did not know the new leaders, and every call to one waited for a timeout. | Clients prefer a gateway with a lease; see the times below. |
-| With all witness disks lost, `lantern status` advised `lantern init`, which is wrong for a cluster with data. | It names `rebuild-witnesses` first. Following the old advice did no harm: the witnesses noticed the later state and decided nothing. |
-| No log line had a payment id. | A shard's leader logs each decision that it proposes for an operation in doubt. |
-| `settlement close` was silent for 45 s on a stopped cluster. | It prints the first failure. |
-| `ledger export` printed a stack trace for a full disk. | One line. |
-| A usage error was followed by up to 136 lines of options, and `lantern help` was an error. | Two lines, and a `help` command. |
-| A configuration file of the wrong shape, or an empty one, gave Jackson's message, which quoted the file's content. | The message names the key and the expected shape. |
-| `demo --fault kill c` failed only after it had started the cluster and warmed up. | The target is checked first. |
-| `acquirer a slow` without bounds set the latency to 0. | It is an error. |
-| `merchant create` accepted an email address that the import rejects. | Both use one check. |
-| `--to c` offered `THIRD` as a site, file errors named Java classes, and an argument that starts with `@` was read as a file of options. | Plain messages, and no expansion. |
-| Nothing printed the sandbox console's URL, and the archive lacked the examples that its docs link to. | `dev up` prints it, and the archive has them. |
+| No page explained one slow payment. The gateways logged its stages, while the manual said that only payments in doubt are logged | [A slow payment](../docs/operations.md#a-slow-payment) |
+| The README killed a site and never restarted it | It restarts the site and shows the status |
+| The API guide had no short example of a two-step payment, and its test cards were 450 lines below the first payment | A six-line example, with a link |
+| The operator's task list lacked closing a batch and paying merchants. The payout example began with setup that a sandbox does not need | A row, and the two commands for a sandbox |
+| Nothing said how far a sandbox can try a new acquirer. After `acquirer test`, `verify` failed `NO_SECOND_ATTEMPT` for its three sales | The acquirer guide says both. The checker is right: those sales have no intent |
+| The example dialect was refused without a key that its page did not name there | The page names it |
+| A wrong dialect or IBAN printed its error twice on one line | Commands print each cause once |
+| `--help` gave a sandbox "fewer than 500" ports, and the manual 250 | It is 250 |
+| Undefined where first used: third location, standby, failed checkouts, epoch, `INGRESS`, the thirteenth shard, a timeline's `source`, "every promise", "the main job", cluster format 4 | Defined, linked or replaced. The format remains in some reference sections |
+| The simulators' modes were in two tables of different sections | One table |
+| A statement's dates read as optional | They are required |
 
-The merchant API had no finding: every malformed request got a 4xx, with a body that names the cause
-except for an HTTP/2 431.
+## Findings that were only documented, or left
 
-## Findings in the docs
+- `ledger show` with a PaymentIntent's id omits its earlier, declined attempts. `ledger export` has them.
+- A payment whose acquirer answered after 9 s, beyond the call's timeout, had `Server-Timing: acquirer;dur=0.0`. A client therefore counts that wait as Lantern's.
+- Five seconds after `kill a`, the console's exceptions panel showed a raw list of unreachable gateways. Ten seconds later it had recovered.
+- The prompt of `acquirer test --card` repeats the option's help, and a timeline has its times only in Unix milliseconds.
+- A running sandbox cannot gain a seventh acquirer.
+- The archive's README names `bin/test` and `bin/check`, which only a checkout has.
+- The API and operations pages each have about 5,000 words, and mix first steps with the behavior of earlier releases.
 
-- Untrue: the sandbox's default worker counts, and the failure model's claim that cutoffs follow a
-  node's wall clock.
-- Said twice: the acquirer keys, the modules, the gateway's metrics, the event types, the simulators'
-  modes and the first payment.
-- Missing: how to identify a payment in a restore's gap, the logs, and a pointer to `ledger show` and
-  `ledger check` for operators.
+## The earlier review
 
-## Times
+An earlier model-run review made over 100 ordinary mistakes, such as wrong options, missing files and malformed requests. These fixes came from it:
 
-| Request, with a 60 ms round trip between the sites | ms, with a new TLS connection |
+| Finding | Fix |
 | --- | --- |
-| A refusal that needs no shard | 10 to 20 |
-| Retrieve, list, balance, and a refusal that first looks up the key | 75 to 130 |
-| Payment, capture or refund, including the acquirer's 200 to 2,000 | 430 to 1,820 |
+| With the standard output on a full disk, `merchant create` lost the only copy of a key and exited with 0 | Commands exit with 1 |
+| In the C locale, a merchant's name was stored with replacement characters | An argument that the locale cannot decode is a usage error |
+| After `cut-witness a`, commands chose a gateway that did not know the new leaders. `settlement close` took 49.3 s | Clients prefer a gateway with a lease: 4.9 s |
+| With all witness disks lost, `lantern status` advised `lantern init` | It names `rebuild-witnesses` first |
+| Errors came with stack traces, Java class names or up to 136 lines of options | One or two plain lines |
 
-| Command | Seconds |
-| --- | --- |
-| `--version` | 1.0 |
-| `status`, `settlement status`, `merchant show`, `ledger show` | 2.3 to 3.2 |
-| `ledger export`, `ledger check`, `backup run --once`, for 15,562 payments | 3.3, 6.2, 7.0 |
-| `merchant import`, `merchant list`, for 40,000 | 10.3, 4.4 |
-| `dev up`; `dev down` | 28; 6 |
-
-| After `cut-witness a`, on an empty ledger | Any gateway, s | A gateway with a lease, s |
-| --- | --- | --- |
-| `settlement status` | 7.7 | 3.1 |
-| `merchant create` | 15.2 | 2.6 |
-| `settlement close` | 49.3 | 4.9 |
-
-Other work shared the machine in the first of these runs, but most of the difference is timeouts: a
-direct request to a gateway of site a failed after 5 s in both.
-
-## Left as it is
-
-- Every command costs 1 to 3 s on this machine, although `curl` gets `/v1/status` in 0.14 s. A class data
-  archive [did not help enough](start-up.md).
-- The console was checked only with `curl` and from its screenshot, since the machine had no browser.
-  `ConsoleIT` drives it in Chromium.
-- Installing the JDK and Maven with micromamba, and `lantern dev soak`, were not run.
+It found no misreading among 47 variants of a CSV file and 32 of the configuration file.
