@@ -24,7 +24,10 @@ A new leader cannot know whether an archiver runs, so the witnesses put that in 
 `ArchiveBarrierTest` covers the wait, the archiver's wake-up, a new leader and the timeout.
 
 On a sandbox, after a takeover, six changes ran at once: a detachment, a deletion, a redaction, an adjustment, a change of a bank account and the disabling of a merchant. The archiver was killed when the last had been answered,
-and every disk was erased. The restored cluster had all six (one run). They took 0.42 to 0.73 s on a machine with a load average near 100.
+and every disk was erased. The restored cluster had all six (one run). A second run, without the takeover, had all six too.
+The previous code, in that second scenario, lost the redaction (one run).
+
+With a load average near 130, a detachment took 293 to 360 ms before the archiver started (3 requests), and 529 to 593 ms while it ran (4 requests). The sandbox adds no delay to the archiver's link.
 
 ## What remains
 

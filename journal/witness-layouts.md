@@ -54,6 +54,10 @@ One sequence is still unsafe, by reading: undo a replacement at a witness that h
 
 On real processes at 300 payments/s, one run moved a cluster from `third` to `spread` with both predecessors running, replaced a log replica, and then killed the third location. No checkout of 30,000 failed.
 
+A second run followed the manual on a deployment with a configuration file and secrets for each node, at 30 payments/s and on a busy machine. It moved from `third` to `spread`, replaced a log replica,
+replaced a killed witness, and moved back. A replacement took 11 to 25 s, and the new witnesses then carried out a takeover. No request of 3,313 was refused, and no approval was missing.
+One payment failed after 8.9 s. It was sent during the last replacement, which ended with the kill of the active site; its record was not examined.
+
 ## A witness that restarts while a location is lost
 
 With `spread` this stops payments until the lost witness returns or is replaced, because a restarted witness needs the records of both others (R6). Two small rules were built to end that. Neither is safe.

@@ -167,11 +167,12 @@ final class BackupCommand {
   }
 
   private static String formatContents(int shard, ShardArchive.Contents contents) {
-    return "shard %d: snapshot at index %d, journal through index %d, epoch %d"
+    return "shard %d: snapshot at index %d, journal through index %d, epoch %s"
         .formatted(
             shard,
             contents.snapshot().getIndex(),
             contents.last().getIndex(),
-            contents.highestEpoch());
+            // Only entries have an epoch, and none may follow the snapshot.
+            contents.highestEpoch() == 0 ? "unknown" : Long.toString(contents.highestEpoch()));
   }
 }
