@@ -194,7 +194,7 @@ export const EPISODES = {
         ["kill ACTIVE", "pass-cutoff"],
         ["acquirer all normal", "restart ACTIVE"],
       ),
-      preparations: ["wait-for-drain -10000", ...ACQUIRER_REFUSALS, "wait-for-drain 2000"],
+      preparations: [...ACQUIRER_REFUSALS, "wait-for-drain 2000"],
     },
     defineRestartEpisode("second-cutoff"),
     {
