@@ -47,7 +47,7 @@ const SCENARIOS = {
   },
   "power-third": {
     coreCount: 8,
-    runOptions: "--rate 250 --checkout-rate 25 --episodes power,cut-witness,payouts,erasure",
+    runOptions: "--rate 250 --checkout-rate 25 --episodes power,third,cut-witness,payouts,erasure",
     upOptions: "--erasure-seconds 120",
   },
   "power-spread": {

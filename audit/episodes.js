@@ -240,6 +240,17 @@ export const EPISODES = {
     interruptPayout(definePowerEpisode("active", "ACTIVE")),
     interruptPayout(definePowerEpisode("stores", "ACTIVE-store-1 ACTIVE-store-2 ACTIVE-store-3")),
     { ...interruptPayout(definePowerEpisode("everywhere", "all")), stopsPayments: true },
+  ],
+  // These need what disks.js needs.
+  "disk-errors": [
+    defineDiskErrorEpisode("active", "ACTIVE"),
+    {
+      ...defineDiskErrorEpisode("nodes", "ACTIVE-store-1 witness-1 log-replica-1"),
+      keepsEpoch: true,
+    },
+  ],
+  // With spread witnesses this stops payments, because a witness restarts while a site is down.
+  third: [
     defineEpisode(
       "power-loss-at-both-sites-in-turn",
       [
@@ -251,14 +262,6 @@ export const EPISODES = {
       ],
       ["restore-power ACTIVE", "restart all"],
     ),
-  ],
-  // These need what disks.js needs.
-  "disk-errors": [
-    defineDiskErrorEpisode("active", "ACTIVE"),
-    {
-      ...defineDiskErrorEpisode("nodes", "ACTIVE-store-1 witness-1 log-replica-1"),
-      keepsEpoch: true,
-    },
   ],
   // This needs --witness-layout spread. The edges stand for others outside the third location.
   spread: [
