@@ -43,17 +43,46 @@ public final class OwnerIndex {
     return listSequences(TableKeys.CUSTOMER_USE, customerReference, firstSequence, maxCount);
   }
 
-  /** Indexes a new operation, before its effects are applied. */
-  void addIntent(Operation intent) {
+  /** Returns whether new records that name the customer are redacted when they are applied. */
+  public boolean isRedactedCustomer(long customerReference) {
+    return storage.findEntry(TableKeys.REDACTED_CUSTOMER.createKey(customerReference)) != null;
+  }
+
+  void addRedactedCustomer(long customerReference) {
+    storage.putEntry(TableKeys.REDACTED_CUSTOMER.createKey(customerReference), new byte[0]);
+  }
+
+  /**
+   * Indexes a new operation, before its effects are applied. Returns whether it names a redacted
+   * customer.
+   */
+  boolean addIntent(Operation intent) {
     long sequence = References.getSequence(intent.getReference());
+    long customerReference = 0;
     if (intent.getKind() == OperationKind.CUSTOMER_CHANGE) {
+      customerReference = intent.getCustomerChange().getCustomerReference();
       addChange(intent, sequence);
     } else if (Revisions.hasContent(intent.getKind())) {
-      long customerReference = RecordErasure.findCustomerReference(intent.getDetails());
+      customerReference = RecordErasure.findCustomerReference(intent.getDetails());
       addEntry(TableKeys.CUSTOMER_USE, customerReference, sequence);
       if (intent.getSavesCard()) {
         addEntry(TableKeys.CUSTOMER_CARD, customerReference, sequence);
       }
+    }
+    return customerReference != 0 && isRedactedCustomer(customerReference);
+  }
+
+  /** Redacts the payment, stored card or SetupIntent that {@code intent} gives to a customer. */
+  void redactObject(Operation intent) {
+    long sequence = References.getSequence(intent.getReference());
+    long timeMs = intent.getCreatedAtMs();
+    if (intent.getKind() != OperationKind.CUSTOMER_CHANGE) {
+      table.redactRecord(sequence, timeMs);
+    } else if (CustomerChanges.hasType(intent, CustomerChange.Type.CARD_BOUND)) {
+      table.redactRecord(
+          References.getSequence(CustomerChanges.getObjectReference(intent)), timeMs);
+    } else {
+      eraseChanges(List.of(CustomerChanges.getObjectReference(intent)), sequence + 1, timeMs);
     }
   }
 

@@ -40,12 +40,19 @@ public final class ShardErasure {
     return owners;
   }
 
-  /** Observes each new operation, before its effects are applied. */
-  public void recordIntent(Operation intent) {
+  /**
+   * Observes each new operation, before its effects are applied. Returns true if its customer was
+   * redacted after its gateway had read that: {@link #redactIntent} must then follow the effects.
+   */
+  public boolean recordIntent(Operation intent) {
     if (intent.getIsToken()) {
       table.addToken(References.getSequence(intent.getReference()));
     }
-    owners.addIntent(intent);
+    return owners.addIntent(intent);
+  }
+
+  public void redactIntent(Operation intent) {
+    owners.redactObject(intent);
   }
 
   /** Returns how many sequence numbers the shard must skip, so that a short segment can end. */
@@ -53,6 +60,9 @@ public final class ShardErasure {
     command.getCardSequencesList().forEach(sequence -> table.eraseCard(sequence, timeMs));
     command.getRedactedSequencesList().forEach(sequence -> table.redactRecord(sequence, timeMs));
     owners.eraseChanges(command.getRedactedOwnersList(), nextSequence, timeMs);
+    if (command.getRedactedCustomer() != 0) {
+      owners.addRedactedCustomer(command.getRedactedCustomer());
+    }
     if (command.getCardHorizon() == 0) {
       return 0;
     }

@@ -68,7 +68,9 @@ public enum TableKeys {
   /** The customer's reference, by that of a card of this shard. */
   CARD_OWNER(43),
   /** Empty, by merchant number, index, time and reference. */
-  CUSTOMER_INDEX(44);
+  CUSTOMER_INDEX(44),
+  /** Empty, by the reference of a customer whose redaction has reached this shard. */
+  REDACTED_CUSTOMER(45);
 
   private final byte prefix;
 

@@ -98,15 +98,20 @@ final class OperationTransitions {
     if (!intent.getIdempotencyKey().isEmpty()) {
       operations.indexKey(keySlot, intent.getReference());
     }
-    state.getErasure().recordIntent(intent);
+    boolean namesRedactedCustomer = state.getErasure().recordIntent(intent);
     state.getExpiry().recordIntent(intent);
     listIntent(intent);
-    if (!Operations.isExternal(kind)) {
-      return decideOperation(intent, Outcome.APPROVED, Decision.getDefaultInstance());
+    Operation operation = intent;
+    if (Operations.isExternal(kind)) {
+      operations.addIntent(intent);
+      lifecycle.recordIntent(intent);
+    } else {
+      operation = decideOperation(intent, Outcome.APPROVED, Decision.getDefaultInstance());
     }
-    operations.addIntent(intent);
-    lifecycle.recordIntent(intent);
-    return intent;
+    if (namesRedactedCustomer) {
+      state.getErasure().redactIntent(intent);
+    }
+    return operation;
   }
 
   /** An intent has left the CPU cache by the time of its result, and shared strings have not. */

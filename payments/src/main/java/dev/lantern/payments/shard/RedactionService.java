@@ -39,6 +39,14 @@ record RedactionService(
     ErasureCommand.Builder command = ErasureCommand.newBuilder();
     OwnerIndex owners = state.getErasure().getOwners();
     long reference = request.getReference();
+    if (request.getTarget() == EraseData.Target.CUSTOMER_OBJECTS
+        && !owners.isRedactedCustomer(reference)) {
+      // Each record is then either in the list below, or redacted when it is applied.
+      proposer.proposeCommand(
+          ShardCommand.newBuilder().setErasure(command.setRedactedCustomer(reference)),
+          _ -> reads.submitRead(request.getMerchant(), () -> eraseData(request, responder)));
+      return;
+    }
     long nextSequence = 0;
     switch (request.getTarget()) {
       case CARD_NUMBER -> command.addCardSequences(References.getSequence(reference));

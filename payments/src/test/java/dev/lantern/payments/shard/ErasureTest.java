@@ -143,6 +143,33 @@ class ErasureTest {
   }
 
   @Test
+  void redactsWhatNamesACustomerAndArrivesAfterItsRedaction() {
+    Operation customer = createCustomer();
+    long reference = customer.getReference();
+    Operation card = submit(createPayment(OperationKind.PAYMENT_METHOD, 0));
+    eraseData(MERCHANT, Target.CUSTOMER_OBJECTS, reference);
+    cluster.changeLeaders("a-store", true);
+
+    Operation payment = submit(createPayment(OperationKind.SALE, reference));
+    Operation checkout = submit(createPayment(OperationKind.CHECKOUT, reference));
+    Operation setup =
+        submitChange(
+            0,
+            CustomerChange.newBuilder()
+                .setType(Type.SETUP_CREATED)
+                .setCustomerReference(reference));
+    bindCard(card, customer);
+    Operation other = submit(createPayment(OperationKind.SALE, createCustomer().getReference()));
+
+    assertThat(payment.getOutcome()).isEqualTo(Outcome.APPROVED);
+    assertThat(List.of(payment, checkout, card, other))
+        .map(this::hasDescription)
+        .containsExactly(false, false, false, true);
+    assertThat(List.of(setup, card)).allMatch(record -> read(record).getEncryptedCard().isEmpty());
+    assertThatReplicasAgree();
+  }
+
+  @Test
   void erasesEveryEarlierChangeOfADetachedCard() {
     Operation customer = createCustomer();
     Operation keptCard = changeCard(customer, 2, Type.CARD_ATTACHED, 0);
