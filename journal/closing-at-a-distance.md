@@ -34,6 +34,8 @@ A day of 30 million was not run.
 
 ## What remains
 
+The rates below were later raised by [pipelining and ranges](close-in-ranges.md).
+
 - A host that compares totals is now closed before its list too ([authorize-then-capture.md](authorize-then-capture.md)). At any other host the list must be complete before the close,
   because a stray refund settles. Above about 2 million lines that misses a margin of 5 minutes (by the rate above).
 - The final report is also read serially, so 30 million lines settle about 50 minutes after the close.

@@ -69,7 +69,7 @@ Each row is one run with two edges and two gateways of one loop each, and 50 mer
 
 **The edge gains 15 to 25% on every kind of request, and the gateway only 1 to 8%.** A webhook costs a gateway about 50 µs over plain HTTP, so two of them
 cost more than their payment. The webhook thread now polls at most every 5 ms, and reuses its parsed URLs and its MAC, which saved a tenth of it.
-No run had a refusal or an invalid response. The second run ended with 1,568 operations unresolved at its drain timeout of 3 s, which was not examined.
+No run had a refusal or an invalid response. The second run ended with 1,568 operations unresolved at its drain timeout of 3 s, which was too short: a payment and its follow-ups are several calls of up to 2 s in series. A later run of that traffic at 1,000 payments a second ended 7 s after its last payment, with none unresolved.
 
 | Allocation for each sale | Before | After |
 | --- | --- | --- |
