@@ -79,6 +79,7 @@ final class TailArchiver implements HistoryTransfers {
   private final IndexFilters filters;
   private final StoreProgressTracker storeProgress;
   private final Executor diskThread;
+  private final Executor deferrableReads;
   private final Map<String, ServedFile> filesByName = new HashMap<>();
   private final Map<String, Set<Location>> sitesBySegment = new HashMap<>();
   private final Set<PendingRange> pendingRanges = new HashSet<>();
@@ -103,6 +104,7 @@ final class TailArchiver implements HistoryTransfers {
   TailArchiver(ShardContext context, Journal journal) {
     this.context = context;
     this.diskThread = journal.getEnvironment().background();
+    this.deferrableReads = journal.getDeferrableReads();
     this.maxDeltaBytes = TOTAL_DELTA_BYTES / context.loop().topology().getPaymentShardCount();
     this.archive = new TailArchive(journal.getEnvironment().disk(), context.shard(), maxDeltaBytes);
     this.peerCopies = new PeerCopies(context);
@@ -447,6 +449,7 @@ final class TailArchiver implements HistoryTransfers {
       return;
     }
     submitTask(
+        range.getIsDeferrable() ? deferrableReads : diskThread,
         () -> archive.readRange(range.getFileName(), range.getOffset(), range.getByteCount()),
         data -> {
           pendingRanges.remove(key);
@@ -456,7 +459,11 @@ final class TailArchiver implements HistoryTransfers {
 
   /** A failure, such as a full disk, yields nothing. The journal does not depend on these files. */
   private <T> void submitTask(DiskTask<T> task, Consumer<Optional<T>> onResult) {
-    diskThread.execute(() -> {
+    submitTask(diskThread, task, onResult);
+  }
+
+  private <T> void submitTask(Executor executor, DiskTask<T> task, Consumer<Optional<T>> onResult) {
+    executor.execute(() -> {
       Optional<T> result = runTask(task);
       context.loop().scheduler().execute(() -> onResult.accept(result));
     });
