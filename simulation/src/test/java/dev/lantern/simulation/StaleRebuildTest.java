@@ -88,6 +88,25 @@ class StaleRebuildTest {
     assertEveryApprovalSurvivesSiteA();
   }
 
+  /** An empty store joins without segments, so the journal must stay for the site's other store. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("selectSeeds")
+  void keepsEveryApprovalIfAnEmptyStoreJoinsFirst(long seed) {
+    createClusterAndMerchants(seed);
+    runPaymentsWithoutSiteB();
+    leadWithRebuiltStore();
+    finishPayments();
+    findMachines(Location.A).forEach(Machine::start);
+    runFor(10);
+    List<Machine> stores = findStores(Location.B);
+    destroyMachine(stores.getFirst());
+
+    startSiteBWithStalledTailCopy(0);
+    stores.getLast().kill();
+
+    assertEveryApprovalSurvivesSiteA();
+  }
+
   private void createClusterAndMerchants(long seed) {
     cluster = createCluster(seed);
     waiter = new ClusterWaiter(cluster);
@@ -113,6 +132,7 @@ class StaleRebuildTest {
     runFor(5);
     findMachines(Location.A).forEach(StaleRebuildTest::destroyMachine);
     cluster.dropMessages(_ -> false);
+    findMachines(Location.B).forEach(Machine::start);
     merchants.replayAllKeys();
 
     assertThat(hasRequestedSnapshot).isTrue();
@@ -138,8 +158,7 @@ class StaleRebuildTest {
   /** Its journal starts after the end of site b's. */
   private void leadWithRebuiltStore() {
     String leaderName = getConfiguration().getLeader().getNode();
-    List<Machine> stores =
-        findMachines(Location.A).filter(machine -> machine.getNode().role() == Role.STORE).toList();
+    List<Machine> stores = findStores(Location.A);
     int leaderIndex = stores.getFirst().getNode().name().equals(leaderName) ? 0 : 1;
     destroyMachine(stores.get(leaderIndex));
     stores.get(leaderIndex).start();
@@ -177,6 +196,10 @@ class StaleRebuildTest {
 
   private void runFor(int seconds) {
     cluster.getWorld().runFor(SECONDS.toNanos(seconds));
+  }
+
+  private List<Machine> findStores(Location site) {
+    return findMachines(site).filter(machine -> machine.getNode().role() == Role.STORE).toList();
   }
 
   private Stream<Machine> findMachines(Location site) {

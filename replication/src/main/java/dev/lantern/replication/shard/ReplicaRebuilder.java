@@ -314,7 +314,8 @@ final class ReplicaRebuilder {
       if (needsTailSegments()) {
         applier.findHistory().map(History::getBuiltEnd).ifPresent(request::setFirstSegmentSequence);
         // Without the base, this replica is no copy of them, and a lost one must not stop its join.
-        request.setRequiresEverySegment(!applier.needsSnapshot() && context.holdsBase(configuration));
+        request.setRequiresEverySegment(
+            !applier.needsSnapshot() && context.holdsBase(configuration));
       }
       context.sendSnapshotMessage(
           sources.getSource(), SnapshotMessage.newBuilder().setManifestRequest(request));

@@ -226,7 +226,8 @@ final class SnapshotServer {
         applier.findHistory().filter(_ -> request.getRequiresEverySegment());
     List<String> requiredNames =
         history.map(it -> it.getSegmentCopies().requestFiles(firstSequence)).orElse(List.of());
-    if (requiredNames.stream().anyMatch(name -> history.orElseThrow().findFileSize(name).isEmpty())) {
+    if (requiredNames.stream()
+        .anyMatch(name -> history.orElseThrow().findFileSize(name).isEmpty())) {
       reportLackOfSegments(lease, request);
       return;
     }

@@ -203,7 +203,10 @@ final class TailArchiver implements HistoryTransfers {
         .flatMap(this::omitConfirmedFiles);
   }
 
-  /** Called on each tick. Only the log replicas have what precedes a leader's skip. */
+  /**
+   * Called on each tick. Only the log replicas have what precedes a leader's skip. And an empty
+   * store joins without the tail's segments, which its site's stale store can still produce.
+   */
   @Override
   public long limitTrimIndex(long index) {
     if (list.getDeltasCount() == 0 || index <= list.getDeltas(0).getStart().getIndex()) {
@@ -212,9 +215,7 @@ final class TailArchiver implements HistoryTransfers {
     }
     retentionTicks = Math.min(retentionTicks + 1, MAX_RETENTION_TICKS);
     boolean isNeeded =
-        retentionTicks < MAX_RETENTION_TICKS
-            && context.canRetainForCatchUp()
-            && !isLeaderSiteInSync();
+        retentionTicks < MAX_RETENTION_TICKS && context.canRetainForCatchUp() && !areStoresInSync();
     return isNeeded ? 0 : index;
   }
 
@@ -245,15 +246,17 @@ final class TailArchiver implements HistoryTransfers {
     }
   }
 
-  private boolean isLeaderSiteInSync() {
+  /** Returns whether every store is in sync, apart from those of an absent site. */
+  private boolean areStoresInSync() {
     if (view.getShardsCount() == 0 || !view.getShards(context.shard()).hasLeader()) {
       return false;
     }
     ShardConfiguration shard = view.getShards(context.shard());
-    Location site = context.getLocation(shard.getLeader().getNode());
     List<String> members = shard.getInSyncList().stream().map(Member::getNode).toList();
+    Set<Location> sites = EnumSet.of(context.getLocation(shard.getLeader().getNode()));
+    members.forEach(node -> sites.add(context.getLocation(node)));
     return shard.getReplicasList().stream()
-        .filter(node -> context.getLocation(node) == site)
+        .filter(node -> sites.contains(context.getLocation(node)))
         .allMatch(members::contains);
   }
 

@@ -63,7 +63,8 @@ final class TailCopier {
 
   /** Returns whether the log replicas lack the entries that follow this log, or do not respond. */
   boolean isExhausted(ShardConfiguration configuration) {
-    return !configuration.hasBase()
+    // A candidate that takes over installs a base with its set.
+    return (!configuration.hasBase() && !hasCandidateInSite(configuration))
         || idleTicks > ReplicationSettings.HEARTBEAT_TICKS
         || fetcher.getStallTicks() >= STALL_TIMEOUT_TICKS;
   }
