@@ -288,6 +288,11 @@ public final class PaymentShardBenchmark implements Leadership {
   }
 
   @Override
+  public void resignTerm() {
+    throw new IllegalStateException("The benchmark has only one term");
+  }
+
+  @Override
   public void awaitStandbyCopy(Runnable onCopied) {
     onCopied.run();
   }

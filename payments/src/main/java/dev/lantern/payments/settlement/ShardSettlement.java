@@ -48,7 +48,6 @@ import java.util.Optional;
 
 /** Applies one payment shard's settlement commands and outcomes to its {@link SettlementTables}. */
 public final class ShardSettlement implements SettlementState {
-  private final Scheduler scheduler;
   private final ShardState shard;
   private final SettlementTables tables;
   private final StrayVoids strayVoids;
@@ -58,7 +57,6 @@ public final class ShardSettlement implements SettlementState {
 
   private ShardSettlement(
       Scheduler scheduler, AcquirerProfiles profiles, ShardState shard, SettlementImage image) {
-    this.scheduler = scheduler;
     this.shard = shard;
     this.tables = new SettlementTables(scheduler, profiles, shard, image);
     this.strayVoids = new StrayVoids(tables);
@@ -264,7 +262,7 @@ public final class ShardSettlement implements SettlementState {
 
   @Override
   public SettlementLeader startLeading(ShardLeader leader) {
-    return new SettlementService(scheduler, tables, operatorRemedies, leader);
+    return new SettlementService(leader.getScheduler(), tables, operatorRemedies, leader);
   }
 
   @Override

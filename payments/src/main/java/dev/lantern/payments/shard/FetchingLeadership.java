@@ -32,6 +32,11 @@ record FetchingLeadership(
   }
 
   @Override
+  public void resignTerm() {
+    delegate.resignTerm();
+  }
+
+  @Override
   public long getTerm() {
     return delegate.getTerm();
   }

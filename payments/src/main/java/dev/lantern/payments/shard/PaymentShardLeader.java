@@ -65,7 +65,7 @@ final class PaymentShardLeader implements ShardLeader {
 
   PaymentShardLeader(
       PaymentShard.Environment environment, AppliedState state, GapRecorder gapRecorder) {
-    this.scheduler = environment.scheduler();
+    this.scheduler = new LeaderScheduler(environment.scheduler(), gapRecorder.getLeadership());
     this.topology = environment.topology();
     this.bulkReads = environment.bulkReads();
     this.reads =
@@ -127,6 +127,11 @@ final class PaymentShardLeader implements ShardLeader {
   @Override
   public Leadership getLeadership() {
     return leadership;
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return scheduler;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.replication.shard.Leadership;
 
@@ -11,6 +12,9 @@ import dev.lantern.replication.shard.Leadership;
 public interface ShardLeader {
   /** Returns the term's view, reads and handlers. Commands go through this interface instead. */
   Leadership getLeadership();
+
+  /** Returns the scheduler for the term's timers. */
+  Scheduler getScheduler();
 
   /** Runs {@code read} when the {@link BulkReadQueue} allows, or never if the term ends first. */
   void submitBulkRead(Runnable read);

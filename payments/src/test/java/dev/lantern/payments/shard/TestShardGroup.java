@@ -178,6 +178,11 @@ final class TestShardGroup {
     }
 
     @Override
+    public void resignTerm() {
+      changeLeader(leader.store, false);
+    }
+
+    @Override
     public long getTerm() {
       return number;
     }

@@ -37,6 +37,7 @@ final class Leader implements ShardRole, Leadership {
 
   private final ShardContext context;
   private final Applier applier;
+  private final Runnable onResigned;
   private final long term;
   private final long epoch;
   private final long termStartIndex;
@@ -63,7 +64,8 @@ final class Leader implements ShardRole, Leadership {
   private int ticksSinceRound;
 
   /** {@code conservativeBase} is a base that is safe whatever the other site holds (R4). */
-  Leader(ShardContext context, Applier applier, ClusterView view, LogPosition conservativeBase) {
+  Leader(ShardContext context, Applier applier, ClusterView view, LogPosition conservativeBase, Runnable onResigned) {
+    this.onResigned = onResigned;
     this.context = context;
     this.applier = applier;
     this.view = view;
@@ -102,6 +104,13 @@ final class Leader implements ShardRole, Leadership {
     if (isServing) {
       LOG.info("Stopped leading: shard={} term={}", context.shard(), term);
       applier.getStateMachine().stopLeading();
+    }
+  }
+
+  @Override
+  public void resignTerm() {
+    if (!isStopped) {
+      onResigned.run();
     }
   }
 

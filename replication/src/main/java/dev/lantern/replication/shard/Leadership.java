@@ -43,6 +43,9 @@ public interface Leadership {
    */
   void awaitStandbyCopy(Runnable onCopied);
 
+  /** Ends the term within this call, unless it has ended. The witnesses then start another. */
+  void resignTerm();
+
   /** Serves {@link ShardClient} requests of the type of {@code prototype} until the term ends. */
   <M extends Message> void registerHandler(M prototype, RequestHandler<M> handler);
 

@@ -312,7 +312,7 @@ final class ShardReplica {
             fetcher,
             base -> {
               Objects.requireNonNull(snapshots).discardImport();
-              Leader leader = new Leader(context, storeApplier, view, base);
+              Leader leader = new Leader(context, storeApplier, view, base, this::resignTerm);
               role = leader;
               history.updateRole(view, role);
               leader.start();
