@@ -32,7 +32,6 @@ final class ColdSchedule {
     return switch ((int) (seed % 3)) {
       case 0 ->
           Schedule.runSchedule(seed, trace, setup.andThen(cluster -> addColdStorage(cluster, 60)));
-      // A site that must serve alone loses no copy, since that would be the last reachable one.
       case 1 ->
           StaleSchedule.runSchedule(
               seed,
@@ -40,7 +39,7 @@ final class ColdSchedule {
               cluster ->
                   createColdStorage(cluster)
                       .scheduleFaults(
-                          Location.A, SECONDS.toNanos(60), !StaleSchedule.hasSecondTakeover(seed)));
+                          Location.A, SECONDS.toNanos(60), () -> StaleSchedule.hasSecondTakeover(seed) && !hasRecoveredFromSecondTakeover(cluster)));
       default ->
           SettlementSchedule.runSchedule(
               seed, Set.of(), trace, setup.andThen(cluster -> addColdStorage(cluster, 300)));
@@ -50,7 +49,11 @@ final class ColdSchedule {
   private static void addColdStorage(SimulatedCluster cluster, int faultSeconds) {
     boolean isSiteA = cluster.getWorld().getRandom().nextBoolean();
     createColdStorage(cluster)
-        .scheduleFaults(isSiteA ? Location.A : Location.B, SECONDS.toNanos(faultSeconds), true);
+        .scheduleFaults(isSiteA ? Location.A : Location.B, SECONDS.toNanos(faultSeconds), () -> false);
+  }
+
+  private static boolean hasRecoveredFromSecondTakeover(SimulatedCluster cluster) {
+    return cluster.getView().getEpoch() >= 3 && cluster.isFullyRedundant();
   }
 
   private static SimulatedColdStorage createColdStorage(SimulatedCluster cluster) {

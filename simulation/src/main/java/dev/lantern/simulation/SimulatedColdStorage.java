@@ -13,6 +13,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Gives each site an object store and each store a tiny hot window, and injects their faults. */
@@ -62,21 +63,28 @@ final class SimulatedColdStorage {
   /**
    * Schedules faults at one site. A copy is destroyed only if the other site has an object of it,
    * because the run's other faults may erase any disk.
+   *
+   * @param mayServeAlone whether {@code site} may still have to serve without the other. It then
+   *     keeps its objects, and loses only the files of which it has one.
    */
-  void scheduleFaults(Location site, long durationNanos, boolean destroysCopies) {
+  void scheduleFaults(Location site, long durationNanos, BooleanSupplier mayServeAlone) {
     for (int count = 0; count < FAULT_COUNT; count++) {
       cluster
           .getWorld()
-          .schedule(random.nextLong(durationNanos), () -> injectFault(site, destroysCopies));
+          .schedule(random.nextLong(durationNanos), () -> injectFault(site, mayServeAlone.getAsBoolean()));
     }
   }
 
-  private void injectFault(Location site, boolean destroysCopies) {
+  private void injectFault(Location site, boolean mayServeAlone) {
     int shard = random.nextInt(1, cluster.getTopology().getPaymentShardCount() + 1);
     MemoryObjects target = getObjects(site, shard);
-    List<String> names = List.copyOf(getObjects(site.getOtherSite(), shard).getObjects().keySet());
-    String name = names.isEmpty() || !destroysCopies ? "" : names.get(random.nextInt(names.size()));
+    Location intactSite = mayServeAlone ? site : site.getOtherSite();
+    List<String> names = List.copyOf(getObjects(intactSite, shard).getObjects().keySet());
+    String name = names.isEmpty() ? "" : names.get(random.nextInt(names.size()));
     Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+    if (mayServeAlone && (fault == Fault.DELETED_OBJECT || fault == Fault.CORRUPT_OBJECT)) {
+      fault = Fault.DAMAGED_FILE;
+    }
     cluster.addTrace("Cold storage: %s site=%s shard=%d %s".formatted(fault, site, shard, name));
     long durationNanos = random.nextLong(SECONDS.toNanos(10));
     switch (fault) {
