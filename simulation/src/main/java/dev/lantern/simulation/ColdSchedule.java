@@ -39,7 +39,11 @@ final class ColdSchedule {
               cluster ->
                   createColdStorage(cluster)
                       .scheduleFaults(
-                          Location.A, SECONDS.toNanos(60), () -> StaleSchedule.hasSecondTakeover(seed) && !hasRecoveredFromSecondTakeover(cluster)));
+                          Location.A,
+                          SECONDS.toNanos(60),
+                          () ->
+                              StaleSchedule.hasSecondTakeover(seed)
+                                  && !hasRecoveredFromSecondTakeover(cluster)));
       default ->
           SettlementSchedule.runSchedule(
               seed, Set.of(), trace, setup.andThen(cluster -> addColdStorage(cluster, 300)));
@@ -49,7 +53,8 @@ final class ColdSchedule {
   private static void addColdStorage(SimulatedCluster cluster, int faultSeconds) {
     boolean isSiteA = cluster.getWorld().getRandom().nextBoolean();
     createColdStorage(cluster)
-        .scheduleFaults(isSiteA ? Location.A : Location.B, SECONDS.toNanos(faultSeconds), () -> false);
+        .scheduleFaults(
+            isSiteA ? Location.A : Location.B, SECONDS.toNanos(faultSeconds), () -> false);
   }
 
   private static boolean hasRecoveredFromSecondTakeover(SimulatedCluster cluster) {

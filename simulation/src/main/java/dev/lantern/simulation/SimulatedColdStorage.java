@@ -71,7 +71,9 @@ final class SimulatedColdStorage {
     for (int count = 0; count < FAULT_COUNT; count++) {
       cluster
           .getWorld()
-          .schedule(random.nextLong(durationNanos), () -> injectFault(site, mayServeAlone.getAsBoolean()));
+          .schedule(
+              random.nextLong(durationNanos),
+              () -> injectFault(site, mayServeAlone.getAsBoolean()));
     }
   }
 

@@ -51,13 +51,13 @@ class BacklogBackupTest {
         .isTrue();
   }
 
-  /** Blocks the first index file that a store requests once the term is installed. */
+  /** Blocks the first index file that a store requests in the background. */
   private boolean isBlockedDownload(ShardMessage message) {
     String name = message.getHistory().getRangeRequest().getFileName();
     if (message.getShard() != SHARD || !IndexFiles.isIndexFile(name)) {
       return false;
     }
-    if (isInstalledInEpoch2()) {
+    if (message.getHistory().getRangeRequest().getIsDeferrable()) {
       blockedName.compareAndSet(null, name);
     }
     return name.equals(blockedName.get());

@@ -5,8 +5,8 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /**
- * Passes the reads that no payment waits for to a journal's background thread, one at a time for all
- * shards. Any other task of that thread therefore waits for at most one of them. Thread-safe.
+ * Passes the reads that no payment waits for to a journal's background thread, one at a time for
+ * all shards. Any other task of that thread therefore waits for at most one of them. Thread-safe.
  */
 final class DeferrableReads implements Executor {
   private final Executor backgroundThread;

@@ -44,7 +44,8 @@ final class BacklogFetcher {
   private TransferWindow window;
   private int sourceIndex;
   private int timeoutTicks = FIRST_TIMEOUT_TICKS;
-  private int deferralTicks = MAX_DEFERRAL_TICKS;
+  private int deferralTicks;
+  private boolean isPaused = true;
   private long unsavedBytes;
   private boolean isCheckpointing;
   private boolean isClosed;
@@ -64,9 +65,10 @@ final class BacklogFetcher {
     return backlog.equals(other);
   }
 
-  /** {@code isSiteInSync} tells that no shard of this site still needs the log replicas' disks. */
-  void handleTick(boolean isSiteInSync) {
-    deferralTicks = isSiteInSync ? 0 : Math.max(0, deferralTicks - 1);
+  /** {@code shouldDefer} holds back the files that nothing waits for. */
+  void handleTick(boolean shouldDefer) {
+    isPaused = shouldDefer && deferralTicks < MAX_DEFERRAL_TICKS;
+    deferralTicks += isPaused ? 1 : 0;
     querier.handleTick();
     demandTransfer.handleTick();
     backgroundTransfer.handleTick();
@@ -103,7 +105,7 @@ final class BacklogFetcher {
       saveImports();
     } else if (querier.isUnanswered()) {
       backgroundTransfer.start(backlog.getFiles(), unpaced);
-    } else if (deferralTicks == 0 || applier.isWaitingForSegment()) {
+    } else if (!isPaused || applier.isWaitingForSegment()) {
       backgroundTransfer.start(backlog.getFiles(), window);
     }
   }

@@ -64,7 +64,12 @@ final class Leader implements ShardRole, Leadership {
   private int ticksSinceRound;
 
   /** {@code conservativeBase} is a base that is safe whatever the other site holds (R4). */
-  Leader(ShardContext context, Applier applier, ClusterView view, LogPosition conservativeBase, Runnable onResigned) {
+  Leader(
+      ShardContext context,
+      Applier applier,
+      ClusterView view,
+      LogPosition conservativeBase,
+      Runnable onResigned) {
     this.onResigned = onResigned;
     this.context = context;
     this.applier = applier;

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes a store replica's events to the parts that fetch segments, and make and use deltas. */
 final class StoreHistoryTransfers implements HistoryTransfers {
+  /**
+   * After a stale site's takeover, the held payments need the CPU for about 3 s. The import runs
+   * before that, while the witnesses decide, and afterwards (journal/tail-independent-takeover.md).
+   */
+  private static final int DRAIN_TICKS = 70;
+
   private final ShardContext context;
   private final Applier applier;
   private final DeltaPublisher publisher;
@@ -28,6 +34,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
   private @Nullable BacklogFetcher backlogFetcher;
   private @Nullable Leader publishingLeader;
   private ClusterView lastView = ClusterView.getDefaultInstance();
+  private int remainingDrainTicks;
 
   StoreHistoryTransfers(ShardContext context, Applier applier, Fetcher fetcher) {
     this.context = context;
@@ -99,10 +106,15 @@ final class StoreHistoryTransfers implements HistoryTransfers {
     skipper.handleTick();
     applier.findHistory().ifPresent(this::continueRemoteReads);
     exchange.handleTick(lastView);
-    findBacklogFetcher().ifPresent(fetcher -> fetcher.handleTick(isSiteInSync()));
+    boolean isInSync = isSiteInSync();
+    remainingDrainTicks = isInSync ? Math.max(0, remainingDrainTicks - 1) : DRAIN_TICKS;
+    boolean isDraining = isInSync && remainingDrainTicks > 0 && isSiteActive();
+    boolean defersImport = isInSync ? isDraining : !skipper.hasSkippedPromptly();
+    findBacklogFetcher().ifPresent(fetcher -> fetcher.handleTick(defersImport));
     // The index files are smaller than the segments, and spare each new payment a round trip.
     findSegmentFetcher()
-        .ifPresent(fetcher -> fetcher.handleTick(isSiteInSync() && backlogFetcher == null));
+        .ifPresent(
+            fetcher -> fetcher.handleTick(isInSync && !isDraining && backlogFetcher == null));
   }
 
   @Override
@@ -136,6 +148,13 @@ final class StoreHistoryTransfers implements HistoryTransfers {
         .allMatch(shard ->
             shard.getInSyncList().stream()
                 .anyMatch(member -> context.getLocation(member.getNode()) == site));
+  }
+
+  private boolean isSiteActive() {
+    return context
+        .getLocation(context.getSelf().getNode())
+        .getLabel()
+        .equals(lastView.getActiveSite());
   }
 
   /** Returns the fetcher of the loaded state, if that lacks an index file. */

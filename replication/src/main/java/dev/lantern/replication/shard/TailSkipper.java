@@ -31,6 +31,9 @@ final class TailSkipper {
   /** The same for a source that answers probes from memory, while its disk delivers nothing. */
   private static final int DISK_STALL_TICKS = 200;
 
+  /** A source that needs longer for a delta has no capacity for other files meanwhile. */
+  private static final int PROMPT_DOWNLOAD_TICKS = 30;
+
   private static final int PROBE_TICKS = 5;
   private static final int TIMEOUT_TICKS = 1200;
 
@@ -45,6 +48,8 @@ final class TailSkipper {
   private @Nullable FileDownload download;
   private @Nullable DeltaContent content;
   private int unansweredTicks;
+  private int downloadTicks;
+  private int lastDownloadTicks = Integer.MAX_VALUE;
   private boolean isInstalling;
   private boolean hasDeltaAhead;
   private boolean isAllowed;
@@ -62,6 +67,11 @@ final class TailSkipper {
     return hasDeltaAhead;
   }
 
+  /** Returns whether the last delta arrived promptly, and no other is being copied. */
+  boolean hasSkippedPromptly() {
+    return lastDownloadTicks <= PROMPT_DOWNLOAD_TICKS && download == null;
+  }
+
   /** Skipping is not allowed for a leader, or while survivors with different logs are adopted. */
   void setAllowed(boolean isAllowed) {
     this.isAllowed = isAllowed;
@@ -76,6 +86,7 @@ final class TailSkipper {
       discardDelta();
     }
     if (download != null) {
+      downloadTicks++;
       download.handleTick();
       if (++unansweredTicks % PROBE_TICKS == 0) {
         SegmentList.Builder probe =
@@ -204,6 +215,8 @@ final class TailSkipper {
         delta.getEnd().getIndex(),
         DeltaFormat.countBytes(delta));
     isInstalling = false;
+    lastDownloadTicks = downloadTicks;
+    downloadTicks = 0;
     context.replicatedLog().advanceCommitIndex(applier.getAppliedIndex());
     updateFetcher();
   }
