@@ -38,7 +38,7 @@ final class LostRefundsTest {
               (_, method, _) ->
                   switch (method.getName()) {
                     case "getStorage" -> storage;
-                    case "hasFormat3" -> false;
+                    case "hasFormat3", "hasFormat4" -> false;
                     case "findOperation" -> null;
                     default -> 1L;
                   });
