@@ -194,3 +194,14 @@ A model that wrote none of these changes read their differences, up to 6cecab02,
 | `ModelProfiles` draws a host's `sale_kind` | The invariants are unchanged. Each kind gets half of the hosts, so single messages have half of their earlier schedules |
 | `FloodTest` | Stricter: another seed and two new cases |
 | `MerchantAccountsTest`, `MerchantListingsTest`, `ShardArchiveTest`, `ScrubberTest`, `UnreadableSectorTest`, `KeyIndexTest`, `PeerTransportTest`, `ConfigurationFileTest` | New signatures, and `relay` in one error message |
+
+## The four changes that no review named
+
+A model that wrote none of them read their differences.
+
+| Change | Verdict |
+| --- | --- |
+| `SettlementSchedule` takes a sale kind and a setup | As strict. No invariant, limit or draw changed, and each new caller runs the whole schedule. Since 0.3.0 it has also become stricter: an upgrade no longer excludes a restore or a changed configuration |
+| `StaleSchedule` takes a setup | As strict. Reading it did not show that it could not pass with the `spread` layout; [a campaign did](fault-campaigns.md#release-040) |
+| The bitmaps in `IsoCodecTest` | As strict. The one new bit, `0x20` of the eighth byte, is field 59, and `0017` is its length and value, between fields 49 and 90. Release 0.3.0 sent that field too, but its link added it after the codec, so the test now pins more of the frame |
+| The audit's decision wait, from 59 to 49 s | **A changed expectation,** justified. The documented wait fell from 60 to 50 s, and the margin is still 1 s. The audit sets no upper bound; `PendingWaitTest` pins the 50 s, and on real processes seven payments got 202 after 50.3 to 50.4 s |
