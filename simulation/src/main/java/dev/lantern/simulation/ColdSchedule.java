@@ -36,14 +36,14 @@ final class ColdSchedule {
           StaleSchedule.runSchedule(
               seed,
               trace,
-              cluster ->
+              setup.andThen(cluster ->
                   createColdStorage(cluster)
                       .scheduleFaults(
                           Location.A,
                           SECONDS.toNanos(60),
                           () ->
                               StaleSchedule.hasSecondTakeover(seed)
-                                  && !hasRecoveredFromSecondTakeover(cluster)));
+                                  && !hasRecoveredFromSecondTakeover(cluster))));
       default ->
           SettlementSchedule.runSchedule(
               seed, Set.of(), trace, setup.andThen(cluster -> addColdStorage(cluster, 300)));
