@@ -16,7 +16,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -33,6 +36,9 @@ final class StoredDataIT {
   private static final String RELEASE_WITHOUT_BACKUP = "26e7077.tar.gz";
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration CHECKPOINT_WAIT = Duration.ofSeconds(11);
+  private static final String RELEASE_PROPERTY = "lantern.release";
+  private static final List<String> LIST_PATHS =
+      List.of("/v1/customers", "/v1/disputes", "/v1/payouts", "/v1/balance_transactions?limit=100");
   private static final String EXPECTED_FILE = "expected.json";
   private static final int SHORT_ID_LENGTH = 15;
   private static final String CARD =
@@ -40,11 +46,19 @@ final class StoredDataIT {
 
   private record Exchange(String path, String form, String key, int status, JsonNode body) {}
 
+  /** Releases before 0.4.0 have no {@code lists}, which maps a path to its response. */
   private record Expected(
-      List<Exchange> exchanges, String paymentMethodId, List<JsonNode> ledger) {}
+      List<Exchange> exchanges,
+      String paymentMethodId,
+      List<JsonNode> ledger,
+      @Nullable Map<String, JsonNode> lists) {}
 
+  /** While the data is written, frequent erasure passes seal its few records into segments. */
   @RegisterExtension
-  private final TestCluster cluster = new TestCluster("--merchants=2", "--log-replicas=1");
+  private final TestCluster cluster =
+      System.getProperty(RELEASE_PROPERTY) == null
+          ? new TestCluster("--merchants=2", "--log-replicas=1")
+          : new TestCluster("--merchants=2", "--log-replicas=1", "--erasure-seconds=56");
 
   private final OpenApiDocument openApi = new OpenApiDocument();
   private final List<Exchange> exchanges = new ArrayList<>();
@@ -76,6 +90,9 @@ final class StoredDataIT {
       assertThat(replay.getHeader("Idempotent-Replayed")).as("%s", exchange).isEqualTo("true");
     }
     assertThat(exportLedger()).containsExactlyInAnyOrderElementsOf(expected.ledger());
+    if (expected.lists() != null) {
+      assertThat(readLists(merchant)).isEqualTo(expected.lists());
+    }
     checkStoredCard(merchant, expected.paymentMethodId());
     cluster.runCommand("ledger", "check");
     if (!release.endsWith(RELEASE_WITHOUT_BACKUP)) {
@@ -84,27 +101,35 @@ final class StoredDataIT {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "lantern.release", matches = ".+")
+  @EnabledIfSystemProperty(named = RELEASE_PROPERTY, matches = ".+")
   void writeDataOfThisRelease() throws IOException, InterruptedException {
     MerchantClient merchant = new MerchantClient(cluster, openApi, 0);
     String paymentMethodId = recordPost(merchant, "/v1/payment_methods", CARD).getId();
+    cluster.runCommand("payout", "set-plan", "default", "--percent=1.5", "--fixed=usd=0.10");
+    Path billing = cluster.getDirectory().resolve("billing.csv");
+    Files.writeString(billing, "merchant,iban\nacct_000000001,DE89370400440532013000\n");
+    cluster.runCommand("merchant", "import-billing", billing.toString());
+    recordPost(merchant, PAYMENTS, SALE.replace("visa", "createDispute")).requireSuccess();
     recordLifecycle(merchant);
+    closeBatches();
+    waitForDispute(merchant, "needs_response");
+    closeBatches();
+    waitForDispute(merchant, "lost");
     // The earlier operations reach shard storage, and most later ones exist only in the journal.
     Thread.sleep(CHECKPOINT_WAIT);
     recordLifecycle(merchant);
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> cluster.getSandbox().runCommand("settlement", "close").exitCode() == 0);
+    closeBatches();
+    cluster.runCommand("payout", "run");
+    assertThat(merchant.get("/v1/payouts").listTexts("/id")).isNotEmpty();
     cluster.runCommand(
         "backup", "run", "--once", cluster.getDirectory().resolve("archive").toString());
     Json.MAPPER.writeValue(
         cluster.getDirectory().resolve(EXPECTED_FILE),
-        new Expected(exchanges, paymentMethodId, exportLedger()));
+        new Expected(exchanges, paymentMethodId, exportLedger(), readLists(merchant)));
     cluster.injectFault("kill all");
 
     Path release =
-        Files.createDirectories(RELEASES)
-            .resolve(System.getProperty("lantern.release") + ".tar.gz");
+        Files.createDirectories(RELEASES).resolve(System.getProperty(RELEASE_PROPERTY) + ".tar.gz");
     runTar(
         "-czf",
         release.toAbsolutePath().toString(),
@@ -158,6 +183,38 @@ final class StoredDataIT {
       String authorization = recordPost(merchant, PAYMENTS, AUTHORIZATION).getId();
       recordPost(merchant, PAYMENTS + "/" + authorization + action, "").requireSuccess();
     }
+    String customer = recordPost(merchant, "/v1/customers", "name=Subscriber").getId();
+    String charge = "amount=700&currency=usd&customer=" + customer;
+    String checkout =
+        recordPost(merchant, PAYMENTS, charge + "&setup_future_usage=off_session").getId();
+    String confirmPath = PAYMENTS + "/" + checkout + "/confirm";
+    assertThat(
+            recordPost(merchant, confirmPath, "payment_method=pm_card_visa_chargeDeclined")
+                .getStatus())
+        .isEqualTo(402);
+    String card = recordPost(merchant, "/v1/payment_methods", CARD).getId();
+    recordPost(merchant, confirmPath, "payment_method=" + card).requireSuccess();
+    recordPost(merchant, PAYMENTS, charge + "&confirm=true&off_session=true&payment_method=" + card)
+        .requireSuccess();
+  }
+
+  private void closeBatches() {
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cluster.getSandbox().runCommand("settlement", "close").exitCode() == 0);
+  }
+
+  private static void waitForDispute(MerchantClient merchant, String status) {
+    await()
+        .atMost(TIMEOUT.multipliedBy(2))
+        .until(() -> merchant.get("/v1/disputes").listTexts("/status"), List.of(status)::equals);
+  }
+
+  private static Map<String, JsonNode> readLists(MerchantClient merchant) {
+    return LIST_PATHS.stream()
+        .collect(
+            Collectors.toMap(
+                path -> path, path -> merchant.get(path).requireSuccess().getJson("")));
   }
 
   private Response recordPost(MerchantClient merchant, String path, String form) {
