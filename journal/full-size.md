@@ -11,10 +11,11 @@ mostly because the generator and the edges share its cores. Only more machines c
 
 The smallest cluster has the target's 192 cores, and about 115 for generators, simulators and the checker. A generator pays for the other half of each handshake.
 
-The first run left two more, which need the same cluster with half as many generators again, because those were saturated too:
+The first run left three more, which need the same cluster with half as many generators again, because those were saturated too:
 
 4. What does the retry storm cost with the changed edges and a warm standby, and how much of that is the RSA certificate?
-5. On the final code and with a loaded ledger, what does each incident cost, and do the close and `lantern verify` pass?
+5. What does it cost when the test network's tunnel does not take the edges' 64 cores? That needs edge machines of four cores, with Lantern pinned to two.
+6. On the final code and with a loaded ledger, what does each incident cost, and do the close and `lantern verify` pass?
 
 ## Method
 
