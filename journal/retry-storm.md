@@ -23,11 +23,12 @@ The samples of those runs showed a collapse that sustained itself:
 | Nice values of 0 for the loop, 8 for the acceptor and handshakes, and 19 for the optimizing compiler | 0, 5 to 10, and 0 |
 | A handshake thread for each core | One for each core without a loop. On two cores, that thread and the compiler each got 11% of a core, despite ten steps between their priorities |
 | No worker loop takes a lock that those threads hold | The address limiter's lock |
-| Overdue handshakes prolong the time after a takeover in which no edge counts as slow | Overdue handshakes at any time. A stalling edge has them too, and must still leave |
+| Overdue handshakes prolong the time after a takeover in which no edge counts as slow, by up to a minute | Overdue handshakes at any time. A stalling edge has them too, and must still leave |
 | The loops of all edges divide the gateway loops | Each edge's loops divided them, so an edge with one loop wrote to all twelve |
 | A gateway's warm-up pays at two synthetic acquirers, through the real connectors | Calling only the codecs |
 
-Refusing retries during the hold was not built. An edge cannot recognize one, because a large merchant's retry reaches another edge than its original. By estimate it would save 0.5 s.
+Repeating a recent 202 from the edge was not built: it could follow the final response that another edge has given, and most retries reach another edge.
+Refusing retries during the hold was not built either. An edge cannot recognize one, because a large merchant's retry reaches another edge than its original. By estimate it would save 0.5 s.
 
 ## Measurements
 

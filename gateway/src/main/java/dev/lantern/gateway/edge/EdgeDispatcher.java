@@ -79,6 +79,9 @@ public final class EdgeDispatcher implements MerchantHandler {
   /** The time after a takeover in which its backlog and its handshakes make any edge lag. */
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Twice a retry storm. A slow edge has overdue handshakes too, and must leave eventually. */
+  private static final long MAX_SURGE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   /** Ends every call before the process has to exit. */
   private static final long STOPPING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -285,7 +288,9 @@ public final class EdgeDispatcher implements MerchantHandler {
     List<MerchantCall> endedCalls = new ArrayList<>();
     waitingCount = 0;
     int handshakeDeficit = host.getHandshakeDeficit();
-    if (handshakeDeficit > 0 && isRecovering()) {
+    if (handshakeDeficit > 0
+        && isRecovering()
+        && nowNanos - lastInterruptionNanos < MAX_SURGE_NANOS) {
       lastSurgeNanos = nowNanos;
     }
     for (MerchantCall call : openCalls.values()) {

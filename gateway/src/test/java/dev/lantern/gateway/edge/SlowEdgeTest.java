@@ -53,6 +53,16 @@ final class SlowEdgeTest {
   }
 
   @Test
+  void sendsMerchantsAwayIfHandshakesStayOverdueLongAfterATakeover() {
+    ingress.gatewayLoops.values().forEach(loops -> loops.forEach(loop -> loop.adoptView(2, "a")));
+    first.handshakeDeficit = 100;
+    ingress.startStalls("edge1", 200, 400);
+    ingress.runFor(72_000);
+
+    assertThat(first.closeCount).isPositive();
+  }
+
+  @Test
   void sendsMerchantsAwayDespiteOverdueHandshakesWithoutATakeover() {
     first.handshakeDeficit = 100;
     ingress.startStalls("edge1", 200, 400);
