@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class BillingColumns {
   private static final Column FEE_PLAN = new Column(false, "fee_plan", "pricingplan");
   private static final Column CURRENCY =
-      new Column(false, "account_currency", "payoutcurrency", "bankcurrency");
+      new Column(false, "account_currency", "currency", "payoutcurrency", "bankcurrency");
   private static final Column HOLDER = new Column(false, "account_holder", "accountholdername");
   private static final Column IBAN = new Column(false, "iban");
   private static final Column BIC = new Column(false, "bic", "swift", "swiftcode", "swiftbic");
@@ -30,14 +30,21 @@ final class BillingColumns {
         .toList();
   }
 
-  /** Returns the change that {@code row} makes to the merchant {@code id}, or null if none. */
-  static @Nullable Billing parseBilling(CsvTable.Row row, String id) {
+  /**
+   * Returns the change that {@code row} makes to the merchant {@code id}, or null if none. Unless
+   * {@code isBillingFile}, an account number can also be the operator's id of the merchant.
+   */
+  static @Nullable Billing parseBilling(CsvTable.Row row, String id, boolean isBillingFile) {
     String plan = row.getCell(FEE_PLAN).toLowerCase(Locale.ROOT);
     String iban = row.getCell(IBAN);
     String routingNumber = row.getIdentifier(ROUTING_NUMBER);
     List<BankDetails> accounts = List.of();
-    // Without a routing number, "account number" can be the operator's own id of the merchant.
-    if (!iban.isEmpty() || !routingNumber.isEmpty() || !row.getCell(BIC).isEmpty()) {
+    boolean hasAccountNumber =
+        !row.getCell(ACCOUNT_NUMBER).isEmpty() && (isBillingFile || row.hasColumn(ROUTING_NUMBER));
+    if (hasAccountNumber
+        || !iban.isEmpty()
+        || !routingNumber.isEmpty()
+        || !row.getCell(BIC).isEmpty()) {
       accounts =
           List.of(
               new BankDetails(

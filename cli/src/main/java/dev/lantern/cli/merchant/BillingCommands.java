@@ -95,7 +95,7 @@ final class BillingCommands {
           String id =
               merchantResolver.apply(
                   MerchantAdminApi.requireText("merchant", row.getIdentifier(MERCHANT)));
-          Billing billing = BillingColumns.parseBilling(row, id);
+          Billing billing = BillingColumns.parseBilling(row, id, /* isBillingFile= */ true);
           if (billing == null) {
             throw new IllegalArgumentException("it has no fee_plan, iban or routing_number");
           }

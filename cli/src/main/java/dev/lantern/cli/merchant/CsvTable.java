@@ -74,6 +74,10 @@ final class CsvTable {
       return record.getRecordNumber();
     }
 
+    boolean hasColumn(Column column) {
+      return indexesByColumn.containsKey(column);
+    }
+
     /** Returns an empty string if the file lacks {@code column}. */
     String getCell(Column column) {
       return CsvTable.this.getCell(record, column);

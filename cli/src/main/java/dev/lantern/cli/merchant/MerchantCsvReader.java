@@ -50,6 +50,10 @@ final class MerchantCsvReader {
           "reference '" + reference + "' is already in row " + earlierRowNumber);
     }
     return new Row(
-        row.getNumber(), reference, name, email, BillingColumns.parseBilling(row, reference));
+        row.getNumber(),
+        reference,
+        name,
+        email,
+        BillingColumns.parseBilling(row, reference, /* isBillingFile= */ false));
   }
 }

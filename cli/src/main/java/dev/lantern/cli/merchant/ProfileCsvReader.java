@@ -10,11 +10,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads merchants' profiles from CSV, which has one row for each merchant and acquirer. */
 final class ProfileCsvReader {
   private static final int MAX_ROW_COUNT = 3_000_000;
+  private static final Pattern FORMATTED_NUMBER =
+      Pattern.compile("\\d+[.,]0+|\\d{1,3}([., ]\\d{3})+([.,]0+)?");
 
   private static final Column MERCHANT =
       new Column(
@@ -98,6 +101,8 @@ final class ProfileCsvReader {
     Cell owner = new Cell(merchant, acquirer, ACQUIRER);
     String merchantId = readValue(row, owner, MERCHANT_ID);
     String terminalId = readValue(row, owner, TERMINAL_ID);
+    rejectFormattedNumber(MERCHANT_ID, merchantId);
+    rejectFormattedNumber(TERMINAL_ID, terminalId);
     if (acquirer.isEmpty() && merchantId == null && terminalId == null) {
       return List.of();
     }
@@ -105,6 +110,14 @@ final class ProfileCsvReader {
       throw new IllegalArgumentException("acquirer '" + acquirer + "' is not one of " + acquirers);
     }
     return List.of(new Account(acquirer, merchantId, terminalId));
+  }
+
+  private static void rejectFormattedNumber(Column column, @Nullable String text) {
+    if (text != null && FORMATTED_NUMBER.matcher(text).matches()) {
+      throw new IllegalArgumentException(
+          "%s '%s' is formatted as a number; format the column as text"
+              .formatted(column.getName(), text));
+    }
   }
 
   /** Returns null for an empty cell. Two rows must not give one setting different values. */

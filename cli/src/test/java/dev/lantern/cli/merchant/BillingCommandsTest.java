@@ -36,6 +36,25 @@ final class BillingCommandsTest {
                 "m1", null, List.of(new BankDetails("usd", "", "", "", "110000000", "00012345"))));
   }
 
+  @Test
+  void readsTheCurrencyOfAnAccountUnderItsShortHeading() {
+    String text = "merchant,currency,iban\nm1,EUR,DE89370400440532013000\n";
+
+    assertThat(BillingCommands.parseChanges(text, UnaryOperator.identity()))
+        .flatMap(Billing::bankAccounts)
+        .map(BankDetails::currency)
+        .containsExactly("eur");
+  }
+
+  @Test
+  void takesANewMerchantsAccountNumberForABankAccountOnlyBesideARoutingColumn() {
+    assertThat(MerchantCsvReader.parseMerchants("id,name,account number\nm1,Ada,12345\n"))
+        .allMatch(row -> row.billing() == null);
+    assertThatThrownBy(
+            () -> MerchantCsvReader.parseMerchants("id,name,account number,aba\nm1,Ada,12345,\n"))
+        .hasMessageContaining("routing_number");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -47,7 +66,9 @@ final class BillingCommandsTest {
         "m2,,,110000001,12345, | checksum",
         "m2,,,21000021,12345, | leading zeros",
         "m2,,,110000000,1.23457E+11, | rounded by the spreadsheet",
-        "m2,,,,12345, | no fee_plan, iban or routing_number",
+        "m2,,,,12345, | needs iban, or routing_number and account_number",
+        "m2,,,,12345,plus | needs iban, or routing_number and account_number",
+        "m2,,,,, | no fee_plan, iban or routing_number",
         "m1,,,110000000,99999, | an earlier row has another account for m1",
         "m1,,,,,basic | an earlier row has another fee_plan"
       })

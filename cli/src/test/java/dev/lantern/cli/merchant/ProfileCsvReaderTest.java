@@ -43,6 +43,8 @@ final class ProfileCsvReaderTest {
           m2,,1,,           | acquirer '' is not one of
           m2,b,,,           | needs merchant_id or terminal_id
           m2,b,1.23457E+14,,| merchant_id '1.23457E+14' was rounded
+          m2,b,987654321.0,,| merchant_id '987654321.0' is formatted as a number
+          m2,b,"987,654",,  | merchant_id '987,654' is formatted as a number
           m2,,,54,          | category '54' is not a code
           m2,,,,USA         | country 'USA' is not a code
           m2,,,,            | it has no value
