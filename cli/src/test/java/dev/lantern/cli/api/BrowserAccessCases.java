@@ -12,6 +12,8 @@ import dev.lantern.common.Json;
 import java.net.http.HttpRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Publishable and restricted keys. They run on the cluster of {@link LifecycleApiIT}. */
 abstract class BrowserAccessCases {
@@ -169,6 +171,24 @@ abstract class BrowserAccessCases {
     assertThat(merchant.post(PAYMENTS, form).getJson(check).isNull()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/payment_intents, amount=2000&currency=usd&confirm=true",
+    "/v1/setup_intents, confirm=true",
+    "/v1/customers, name=Ada"
+  })
+  void aCardWhoseCvcWasWrongIsNotSentWithoutIt(String path, String form) {
+    String card =
+        browser.post(METHODS, CARD.replace("4242424242424242", "4000000000000127")).getId();
+    assertThat(merchant.post(path, form + "&payment_method=" + card).getText("/error/code"))
+        .isEqualTo("incorrect_cvc");
+
+    await()
+        .until(
+            () -> merchant.post(PAYMENTS, SALE.replace("pm_card_visa", card)).describeError(),
+            "400 payment_method_unexpected_state payment_method"::equals);
+  }
+
   @Test
   void aRestrictedKeyHasOnlyItsPermissionsAndCannotChangeThem() {
     String issued =
@@ -190,6 +210,15 @@ abstract class BrowserAccessCases {
     assertThat(plugin.post("/v1/refunds", "payment_intent=" + sale.getId()).getStatus())
         .isEqualTo(403);
     assertThat(plugin.get("/v1/balance").getStatus()).isEqualTo(403);
+    String path = PAYMENTS + "/" + sale.getId() + "?expand[]=";
+    assertThat(plugin.get(path + "latest_charge").getStatus()).isEqualTo(200);
+    assertThat(
+            List.of(
+                plugin.get(path + "latest_charge.balance_transaction"),
+                plugin.get(PAYMENTS + "?expand[]=data.payment_method"),
+                plugin.post(PAYMENTS, SALE + "&expand[]=payment_method")))
+        .extracting(Response::getStatus)
+        .containsOnly(403);
     assertThat(
             plugin
                 .withApiKey(

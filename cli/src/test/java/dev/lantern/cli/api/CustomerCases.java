@@ -327,6 +327,25 @@ abstract class CustomerCases {
                 .isEqualTo(expectedError));
   }
 
+  @Test
+  void aCreationThatLosesItsCardToAnotherLeavesNoCustomer() {
+    MerchantClient merchant = getMerchant();
+    String form = "email=race@example.com&payment_method=" + storeCard(merchant, VISA);
+    String keyPrefix = MerchantClient.createKey();
+
+    for (int repetition = 0; repetition < 2; repetition++) {
+      List<Response> responses =
+          MerchantClient.sendConcurrently(
+              8, index -> merchant.post(CUSTOMERS, form, keyPrefix + index));
+
+      assertThat(responses)
+          .filteredOn(response -> response.getStatus() == 200)
+          .map(Response::getId)
+          .hasSize(1)
+          .isEqualTo(merchant.get(CUSTOMERS + "?email=race@example.com").listTexts("/id"));
+    }
+  }
+
   private void assertUnusable(String customer, String card) {
     MerchantClient merchant = getMerchant();
     assertThat(

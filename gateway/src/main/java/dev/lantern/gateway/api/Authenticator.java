@@ -1,8 +1,10 @@
 package dev.lantern.gateway.api;
 
+import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.PublishableKeys;
@@ -23,6 +25,15 @@ final class Authenticator {
 
   private static final Map<String, String> NESTED_COLLECTIONS =
       Map.of("refund", "refunds", "refunds", "refunds", "payment_methods", "payment_methods");
+
+  private static final Map<String, String> EXPANDED_COLLECTIONS =
+      Map.of(
+          Expansions.BALANCE_TRANSACTION, "balance_transactions",
+          Expansions.CHARGE, "charges",
+          Expansions.CHARGES, "charges",
+          Expansions.LATEST_CHARGE, "charges",
+          Expansions.PAYMENT_METHOD, "payment_methods",
+          Expansions.REFUNDS, "refunds");
 
   private Authenticator() {}
 
@@ -58,7 +69,29 @@ final class Authenticator {
         segments.length > 4
             ? NESTED_COLLECTIONS.getOrDefault(segments[4], segments[2])
             : segments[2];
-    boolean isWrite = !head.method().equals("GET");
+    requireAccess(apiKey, collection, !head.method().equals("GET"));
+  }
+
+  /** Refuses an expansion of an object that the restricted key of {@code call} may not read. */
+  static void checkExpansions(ApiCall call) {
+    Parameters parameters = call.getParameters();
+    if (!parameters.containsKey("expand")) {
+      return;
+    }
+    String apiKey = parseApiKey(call.getHead().authorization());
+    if (!RestrictedKeys.hasPrefix(apiKey)) {
+      return;
+    }
+    for (String path : parameters.getTextList("expand")) {
+      for (String field : path.split("\\.", -1)) {
+        if (EXPANDED_COLLECTIONS.get(field) instanceof String collection) {
+          requireAccess(apiKey, collection, /* isWrite= */ false);
+        }
+      }
+    }
+  }
+
+  private static void requireAccess(String apiKey, String collection, boolean isWrite) {
     if (!RestrictedKeys.permitsAccess(apiKey, collection, isWrite)) {
       throw new ApiException(
           ApiError.ofStatus(

@@ -67,15 +67,18 @@ final class CardVerifier {
   CompletableFuture<AcquirerResult> verifyCard(
       Merchant merchant, PaymentMethodDetails method, AuthorizeCall.Builder call) {
     call.getStoredCredentialBuilder().setUsage(StoredCredential.Usage.FIRST);
-    if (!method.getHadCvc()) {
-      return services.store().verifyCard(merchant, call.build());
-    }
     CompletableFuture<String> keptCvc = new CompletableFuture<>();
-    cvcs.findCvc(merchant, method, keptCvc::complete);
+    if (method.getHadCvc()) {
+      cvcs.findCvc(merchant, method, keptCvc::complete);
+    } else if (call.getCvc().isEmpty()) {
+      return services.store().verifyCard(merchant, call.build());
+    } else {
+      keptCvc.complete(call.getCvc());
+    }
     return keptCvc
         .thenCompose(cvc -> services.store().verifyCard(merchant, call.setCvc(cvc).build()))
         .thenApply(result -> {
-          cvcs.eraseCvc(merchant, method);
+          cvcs.endUse(merchant, method, result.getDeclineReason());
           return result;
         });
   }

@@ -216,7 +216,7 @@ final class CustomerEndpoints {
               CustomerCalls.continueCall(
                   call,
                   CustomerStore.repeatOnConflict(
-                      () -> attachCard(created.view().getOperation().getReference())),
+                      () -> attachCardOrDelete(created.view().getOperation().getReference())),
                   _ -> call.respond(request.createResponse(created))));
     }
 
@@ -240,8 +240,24 @@ final class CustomerEndpoints {
           });
     }
 
+    /** A binding is permanent, so no repetition can succeed once another customer has the card. */
+    private CompletableFuture<Void> attachCardOrDelete(long customerReference) {
+      return attachCard(customerReference)
+          .exceptionallyCompose(failure ->
+              findCard()
+                  .thenCompose(card ->
+                      card.ownerReference() != 0 && card.ownerReference() != customerReference
+                          ? services.eraser().deleteCustomer(merchant, customerReference)
+                          : CompletableFuture.completedFuture(null))
+                  .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+    }
+
     private CompletableFuture<Void> attachCard(long customerReference) {
       return findCard()
+          .thenApply(card -> {
+            SavedCards.requireOwner(card, customerReference);
+            return card;
+          })
           .thenCompose(card ->
               services
                   .savedCards()

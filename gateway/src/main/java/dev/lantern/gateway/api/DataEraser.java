@@ -56,6 +56,18 @@ record DataEraser(
             CustomerStore.createNextChange(customer, CustomerChange.Type.CUSTOMER_DELETED).build());
   }
 
+  /** Erases the number of a stored card in the background. A customer's copy is unaffected. */
+  void startCardErasure(Merchant merchant, long reference) {
+    var unused =
+        eraseInShard(
+                merchant, References.getShard(reference), EraseData.Target.CARD_NUMBER, reference)
+            .exceptionally(failure -> {
+              LOGGER.warn(
+                  "Cannot erase the card with reference={}: {}", reference, failure.toString());
+              return null;
+            });
+  }
+
   CompletableFuture<Void> eraseCardNumbers(Merchant merchant, long customerReference) {
     return eraseInAllShards(merchant, EraseData.Target.CUSTOMER_CARD_NUMBERS, customerReference);
   }
@@ -80,7 +92,7 @@ record DataEraser(
         eraseInShard(merchant, References.getShard(reference), EraseData.Target.OBJECT, reference));
   }
 
-  private CompletableFuture<Void> deleteCustomer(Merchant merchant, long reference) {
+  CompletableFuture<Void> deleteCustomer(Merchant merchant, long reference) {
     return store
         .readRecords(merchant, ReadCustomer.newBuilder().setReference(reference))
         .thenCompose(records ->

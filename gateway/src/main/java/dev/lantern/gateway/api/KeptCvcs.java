@@ -5,17 +5,22 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
 import dev.lantern.gateway.validation.CardParameters;
+import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.payments.client.CvcClient;
 import dev.lantern.payments.client.SendCondition;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.merchants.Merchant;
+import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.Outcome;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Carries the CVC of a stored card to its first payment, without a disk. */
-record KeptCvcs(Scheduler scheduler, CvcClient client, CardCipher cipher) {
+/**
+ * Carries the CVC of a stored card to its first payment, without a disk. A card whose CVC the
+ * issuer refuses is erased, because it could otherwise pay without one.
+ */
+record KeptCvcs(Scheduler scheduler, CvcClient client, CardCipher cipher, DataEraser eraser) {
   /** Keeps the CVC of {@code method}, which has its identity, and returns what is to be stored. */
   CardParameters keepCvc(Merchant merchant, CardParameters method) {
     String cvc = method.card().cvc();
@@ -42,14 +47,15 @@ record KeptCvcs(Scheduler scheduler, CvcClient client, CardCipher cipher) {
         merchant,
         method,
         cvc -> {
-          Runnable eraser = () -> eraseCvc(merchant, method);
+          Consumer<Decision> onUsed =
+              decision -> endUse(merchant, method, decision.getDeclineReason());
           onResult.accept(
               cvc.isEmpty()
                   ? card
                   : new SelectedCard(
                       card.method(),
                       card.call().toBuilder().setCvc(cvc).build(),
-                      new ErasingCondition(card.sendCondition(), eraser)));
+                      new ErasingCondition(card.sendCondition(), onUsed)));
         });
   }
 
@@ -61,8 +67,16 @@ record KeptCvcs(Scheduler scheduler, CvcClient client, CardCipher cipher) {
         encryptedCvc -> onResult.accept(decryptCvc(encryptedCvc)));
   }
 
-  void eraseCvc(Merchant merchant, PaymentMethodDetails method) {
-    client.keepCvc(merchant.number(), method.getIdSecretBytes(), ByteString.EMPTY);
+  /**
+   * Erases the CVC of {@code method} after its attempt. A wrong CVC stays, so that requests get the
+   * same decline until the card is erased.
+   */
+  void endUse(Merchant merchant, PaymentMethodDetails method, DeclineReason declineReason) {
+    if (declineReason == DeclineReason.DECLINE_REASON_INCORRECT_CVC) {
+      eraser.startCardErasure(merchant, method.getStoredReference());
+    } else {
+      client.keepCvc(merchant.number(), method.getIdSecretBytes(), ByteString.EMPTY);
+    }
   }
 
   /** Another gateway can have used a card key that this one has yet to load. */
@@ -74,8 +88,11 @@ record KeptCvcs(Scheduler scheduler, CvcClient client, CardCipher cipher) {
     }
   }
 
-  /** A request that was refused before its intent leaves the CVC for its retry. */
-  private record ErasingCondition(SendCondition condition, Runnable eraser)
+  /**
+   * A request that was refused before its intent leaves the CVC for its retry. So does one that is
+   * in doubt, since its CVC may be wrong.
+   */
+  private record ErasingCondition(SendCondition condition, Consumer<Decision> onUsed)
       implements SendCondition {
     @Override
     public void awaitDecision(Consumer<Boolean> onDecided) {
@@ -85,12 +102,9 @@ record KeptCvcs(Scheduler scheduler, CvcClient client, CardCipher cipher) {
     @Override
     public void handleResult(SubmissionResult result) {
       condition.handleResult(result);
-      boolean hasAttempt =
-          result instanceof SubmissionResult.Pending
-              || (result instanceof SubmissionResult.Completed completed
-                  && completed.view().getOperation().getOutcome() != Outcome.NOT_SENT);
-      if (hasAttempt) {
-        eraser.run();
+      if (result instanceof SubmissionResult.Completed completed
+          && completed.view().getOperation().getOutcome() != Outcome.NOT_SENT) {
+        onUsed.accept(completed.view().getOperation().getDecision());
       }
     }
   }

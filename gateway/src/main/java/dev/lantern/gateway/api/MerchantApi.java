@@ -66,7 +66,11 @@ public final class MerchantApi {
             submissions,
             new CustomerStore(scheduler, submitter, queries));
     KeptCvcs cvcs =
-        new KeptCvcs(scheduler, queries.createCvcClient(), new CardCipher(settings.cardKeys()));
+        new KeptCvcs(
+            scheduler,
+            queries.createCvcClient(),
+            new CardCipher(settings.cardKeys()),
+            customers.eraser());
     customers.addRoutes(router, store, cvcs);
     PaymentSubmitter payments =
         new PaymentSubmitter(
@@ -222,6 +226,7 @@ public final class MerchantApi {
     private boolean tryDecodeParameters(ApiCall call) {
       try {
         call.setParameterTree(RequestDecoder.decodeParameters(request));
+        Authenticator.checkExpansions(call);
         return true;
       } catch (ApiException refusal) {
         if (!route.isOperation()) {

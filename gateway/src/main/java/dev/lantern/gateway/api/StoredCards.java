@@ -150,7 +150,8 @@ final class StoredCards {
 
   CardParameters decryptCard(StoredCard card) {
     if (card.isErased()) {
-      throw SavedCards.createStateError("it has expired or was erased; collect the card again");
+      throw SavedCards.createStateError(
+          "it has expired, was erased or had a wrong CVC; collect the card again");
     }
     try {
       return toParameters(cipher.decryptNumber(card.holder().getEncryptedCard()), card.method());
