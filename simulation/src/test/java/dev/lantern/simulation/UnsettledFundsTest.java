@@ -23,13 +23,15 @@ import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import dev.lantern.simulation.machine.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A payout run covers no charge that the acquirer's final report lacks. */
 class UnsettledFundsTest {
-  private final SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+  private SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
   private int runId;
 
   @ParameterizedTest
@@ -81,6 +83,25 @@ class UnsettledFundsTest {
     fixture.closeBatch();
 
     assertThat(cutRun()).isEqualTo(sumSettledAmounts(fixture) - (amount - 100));
+    auditLedger(fixture);
+  }
+
+  @Test
+  void withholdsAChargeThatWasMissingBeforeTheUpgrade() {
+    List<RollingUpgrade> upgrades = new ArrayList<>();
+    fixture =
+        new SettlementFixture(
+            1,
+            Duration.ofHours(12),
+            time -> List.of(AcquirerContract.B.createProfile(time, AcquirerContract.B.recovery)),
+            cluster -> upgrades.add(new RollingUpgrade(cluster)));
+    ModelTransaction omitted = settleWithoutOneCharge(OperationKind.SALE);
+    assertThat(readBalance(fixture).getPending()).isZero();
+    upgrades.getFirst().finishUpgrade();
+    fixture.runFor(Duration.ofSeconds(60));
+
+    assertThat(cutRun()).isEqualTo(sumSettledAmounts(fixture));
+    assertThat(readBalance(fixture).getPending()).isEqualTo(omitted.getAmount());
     auditLedger(fixture);
   }
 

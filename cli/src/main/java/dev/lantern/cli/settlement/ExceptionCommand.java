@@ -177,7 +177,7 @@ abstract class ExceptionCommand implements Callable<Integer> {
       name = "mark-failed",
       description =
           "End a refused void or an unresolved capture whose transaction the acquirer does not hold,"
-              + " or fail a refund.")
+              + " fail a refund, or take back a charge that did not settle.")
   static final class MarkFailed extends ExceptionCommand {
     MarkFailed() {
       super("mark_failed");

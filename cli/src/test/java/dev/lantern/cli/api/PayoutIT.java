@@ -121,6 +121,11 @@ final class PayoutIT {
                 .get("/v1/payouts/" + payout.getId())
                 .describeError())
         .isEqualTo("404 resource_missing id");
+    cluster.runCommand("merchant", "import-billing", csv.toString());
+    cluster.runCommand("payout", "run");
+    assertThat(merchant.get("/v1/payouts/po_000002M1CHF").getStatus()).isEqualTo(404);
+    assertThat(cluster.runCommand("merchant", "billing", MERCHANT)).contains(payout.getId());
+    cluster.runCommand("merchant", "billing", MERCHANT, "--iban=CH9300762011623852957");
     cluster.runCommand("payout", "run");
     List<String> payouts = new ArrayList<>();
     for (Payout listed :

@@ -35,11 +35,19 @@ public final class BankAccounts {
         .build();
   }
 
-  /** Each change replaces the account of its currency, or removes it if it has no number. */
+  /**
+   * Each change replaces the account of its currency, or removes it if it has no number. An account
+   * that is set again unchanged keeps its returned payout, since imports are repeated.
+   */
   static List<BankAccount> applyChanges(List<BankAccount> accounts, List<BankAccount> changes) {
     Map<String, BankAccount> accountsByCurrency = new TreeMap<>();
     accounts.forEach(account -> accountsByCurrency.put(account.getCurrency(), account));
-    changes.forEach(account -> accountsByCurrency.put(account.getCurrency(), account));
+    changes.forEach(account ->
+        accountsByCurrency.merge(
+            account.getCurrency(),
+            account,
+            (old, _) ->
+                old.toBuilder().clearReturnedPayoutId().build().equals(account) ? old : account));
     return accountsByCurrency.values().stream()
         .filter(account -> !account.getIban().isEmpty() || !account.getAccountNumber().isEmpty())
         .toList();
@@ -52,7 +60,17 @@ public final class BankAccounts {
             MerchantBilling.newBuilder()
                 .setFeePlan(change.hasFeePlan() ? change.getFeePlan() : old.getFeePlan())
                 .addAllBankAccounts(
-                    applyChanges(old.getBankAccountsList(), change.getBankAccountsList())))
+                    applyChanges(old.getBankAccountsList(), change.getBankAccountsList()).stream()
+                        .map(account -> recordReturn(account, change.getReturnedAccount()))
+                        .toList()))
         .build();
+  }
+
+  private static BankAccount recordReturn(BankAccount account, BankAccount returned) {
+    return account.getIban().equals(returned.getIban())
+            && account.getRoutingNumber().equals(returned.getRoutingNumber())
+            && account.getAccountNumber().equals(returned.getAccountNumber())
+        ? account.toBuilder().setReturnedPayoutId(returned.getReturnedPayoutId()).build()
+        : account;
   }
 }

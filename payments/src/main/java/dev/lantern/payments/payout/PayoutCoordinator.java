@@ -277,6 +277,8 @@ public final class PayoutCoordinator implements PayoutCluster {
       carried.setDisabledCount(carried.getDisabledCount() + 1);
     } else if (account == null) {
       carried.setWithoutBankAccountCount(carried.getWithoutBankAccountCount() + 1);
+    } else if (!account.getReturnedPayoutId().isEmpty()) {
+      carried.setReturnedAccountCount(carried.getReturnedAccountCount() + 1);
     } else if (BankAccounts.findAccount(run.getDebtorAccountsList(), order.getCurrency()) == null) {
       carried.setWithoutDebtorAccountCount(carried.getWithoutDebtorAccountCount() + 1);
     } else {

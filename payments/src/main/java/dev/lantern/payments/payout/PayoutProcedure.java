@@ -186,6 +186,8 @@ public final class PayoutProcedure {
     reportCarried(carried.getDisabledCount(), "of disabled merchants");
     reportCarried(carried.getWithoutBankAccountCount(), "of merchants without a bank account");
     reportCarried(
+        carried.getReturnedAccountCount(), "of merchants whose bank account returned a payout");
+    reportCarried(
         carried.getWithoutDebtorAccountCount(),
         "in currencies that 'lantern payout set-account' has given no account");
   }

@@ -1,5 +1,6 @@
 package dev.lantern.payments.payout;
 
+import dev.lantern.common.OperationException;
 import dev.lantern.payments.operation.BalanceChanges;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
@@ -11,6 +12,7 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.ReadOpeningBalance;
 import dev.lantern.payments.proto.ReadTransactions;
 import dev.lantern.payments.proto.TransactionPage;
+import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,6 +34,13 @@ public final class StatementReader {
         shards.callAllShards(
             ReadOpeningBalance.newBuilder().setMerchant(merchant).setTimeMs(fromMs).build(),
             OpeningBalance.getDefaultInstance());
+    long expiredTimeMs =
+        balances.stream().mapToLong(OpeningBalance::getExpiredTimeMs).max().orElseThrow();
+    if (fromMs < expiredTimeMs) {
+      throw new OperationException(
+          "A statement cannot start before %s, because the retention of earlier transactions has ended"
+              .formatted(Instant.ofEpochMilli(expiredTimeMs)));
+    }
     SortedMap<String, Long> amounts = new TreeMap<>();
     long endMs = toMs;
     for (OpeningBalance balance : balances) {

@@ -108,7 +108,11 @@ record TransactionReader(AppliedState state) {
       amounts.merge(
           operation.getCurrency(), -BalanceChanges.computeNetAmount(operation), Long::sum);
     }
-    return OpeningBalance.newBuilder().setTimeMs(timeMs).putAllAmounts(amounts).build();
+    return OpeningBalance.newBuilder()
+        .setTimeMs(timeMs)
+        .putAllAmounts(amounts)
+        .setExpiredTimeMs(state.getExpiry().getExpiredTimeMs())
+        .build();
   }
 
   /** Lists each kind of entry only within the times in which the payout can have any. */

@@ -218,6 +218,26 @@ final class PayoutTest {
     fixture.assertLedgerIsIntact();
   }
 
+  @Test
+  void listsAWithheldSaleUnderThePayoutThatFollowsItsRelease() {
+    Operation withheld = fixture.completeSale(1, 2_000);
+    int shard = References.getShard(withheld.getReference());
+    List<Operation> first = completeSales(1);
+    cluster.commitAction(shard, state -> state.getLedger().withholdFunds(withheld, 1));
+    fixture.settleBatch(1);
+    fixture.payBalances();
+    Operation credit = fixture.adjustBalance(1, "credit", 5);
+    fixture.payBalances();
+    cluster.commitAction(shard, state -> state.getLedger().releaseFunds(withheld));
+    fixture.payBalances();
+
+    assertThat(fixture.listTransfers(1)).containsExactly(941L, 5L, 1_912L);
+    assertListed(1, first);
+    assertListed(2, List.of(credit));
+    assertListed(3, List.of(withheld));
+    fixture.assertLedgerIsIntact();
+  }
+
   @ParameterizedTest
   @CsvSource({"PAID, 941", "UNPAID, 1941"})
   void asksAboutTheBalancesOfAnEarlierRelease(OpeningBalances choice, long expectedAmount) {

@@ -6,12 +6,17 @@ import static dev.lantern.payments.shard.SimulatedShards.createFollowUp;
 import static dev.lantern.payments.shard.SimulatedShards.createPayment;
 import static dev.lantern.payments.shard.SimulatedShards.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.lantern.common.config.ErasureSettings;
 import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.Revisions;
+import dev.lantern.payments.payout.ShardCaller;
+import dev.lantern.payments.payout.StatementReader;
 import dev.lantern.payments.proto.AuditReport;
 import dev.lantern.payments.proto.AuditScope;
 import dev.lantern.payments.proto.AuditStarted;
@@ -37,6 +42,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The first minute's payments are in batch 1, which is the only one that can settle. */
@@ -98,6 +104,33 @@ class RetentionTest {
         .map(OperationView::hasOperation)
         .containsExactly(false, false, true);
     checkLedger();
+  }
+
+  @Test
+  void refusesAStatementThatStartsAmongExpiredRecords() {
+    Operation sale = submit(createSale("sale", 500));
+    settleAndCheck();
+    advanceToDay(601);
+    ShardCaller shards =
+        new ShardCaller() {
+          @Override
+          public int getShardCount() {
+            return 1;
+          }
+
+          @Override
+          public <R extends Message> Supplier<R> startCall(
+              int shard, Message request, R prototype) {
+            return () -> cluster.callLeader(shard, request, prototype);
+          }
+        };
+    long saleMs = Operations.getDecidedAtMs(sale);
+
+    assertThatThrownBy(
+            () -> StatementReader.readStatement(shards, MERCHANT, saleMs, saleMs + 2, _ -> {}))
+        .hasMessageContaining("retention");
+    assertThat(StatementReader.readStatement(shards, MERCHANT, saleMs + 1, saleMs + 2, _ -> {}))
+        .containsValue(500L);
   }
 
   @Test

@@ -49,6 +49,16 @@ final class MoneyCheckerTest {
   }
 
   @Test
+  void acceptsTheReversalOfAChargeOnlyIfThatNeverSettled() throws IOException {
+    addPosting("adjustment", "ch_000000000001", -941);
+    availableAmount -= 941;
+    assertThat(findFailedChecks()).containsExactly(SETTLED_MONEY_ACCOUNTED);
+
+    saleRecords.clear();
+    assertThat(findFailedChecks()).isEmpty();
+  }
+
+  @Test
   void findsABalanceThatWasPaidTwice() throws IOException {
     addFile("PO-000002M42USD", "8.00", "8.00");
 

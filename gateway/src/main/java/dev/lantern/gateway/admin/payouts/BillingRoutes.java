@@ -24,6 +24,8 @@ import dev.lantern.payments.merchants.proto.MerchantBilling;
 import dev.lantern.payments.merchants.proto.MerchantCommand;
 import dev.lantern.payments.merchants.proto.RejectionReason;
 import dev.lantern.payments.payout.ShardCaller;
+import dev.lantern.payments.proto.BankAccount;
+import dev.lantern.payments.proto.Operation;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -61,6 +63,24 @@ record BillingRoutes(ShardCaller shards, AdminArchiveBarrier archive, MerchantDi
     }
   }
 
+  /** Stops runs from paying to the account of the returned {@code payout}, once for each payout. */
+  void suspendDestination(Operation payout) {
+    String payoutId = payout.getPosting().getSourceId();
+    MerchantCommand.Builder command =
+        MerchantCommand.newBuilder().setOperationId("return-" + payoutId);
+    command
+        .getChangeBillingBuilder()
+        .addMerchantsBuilder()
+        .setNumber(payout.getMerchant())
+        .setReturnedAccount(
+            payout.getPosting().getPayout().getDestination().toBuilder()
+                .setReturnedPayoutId(payoutId));
+    var unused =
+        shards
+            .startCall(Topology.SYSTEM_SHARD, command.build(), ChunkResult.getDefaultInstance())
+            .get();
+  }
+
   private BillingSettings readSettings() {
     awaitCurrentDirectory();
     return new BillingSettings(
@@ -75,7 +95,12 @@ record BillingRoutes(ShardCaller shards, AdminArchiveBarrier archive, MerchantDi
     return new Billing(
         merchant.id(),
         billing.getFeePlan().isEmpty() ? MerchantDirectory.DEFAULT_PLAN : billing.getFeePlan(),
-        billing.getBankAccountsList().stream().map(BankDetails::fromMessage).toList());
+        billing.getBankAccountsList().stream().map(BankDetails::fromMessage).toList(),
+        billing.getBankAccountsList().stream()
+            .map(BankAccount::getReturnedPayoutId)
+            .filter(id -> !id.isEmpty())
+            .distinct()
+            .toList());
   }
 
   private Map<String, Integer> changeBilling(AdminRequest request) throws IOException {

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.admin.payouts;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.ConfigurationChecks;
@@ -52,10 +53,23 @@ public final class PayoutAdminApi {
     }
   }
 
-  /** A merchant's plan and accounts. In a change, null and an empty list keep what is stored. */
-  public record Billing(String id, @Nullable String feePlan, List<BankDetails> bankAccounts) {
+  /**
+   * A merchant's plan and accounts. In a change, null and an empty list keep what is stored.
+   *
+   * @param returnedPayouts the payouts whose accounts no run pays to. A change ignores them
+   */
+  public record Billing(
+      String id,
+      @Nullable String feePlan,
+      List<BankDetails> bankAccounts,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> returnedPayouts) {
     public Billing {
       bankAccounts = List.copyOf(Objects.requireNonNullElse(bankAccounts, List.of()));
+      returnedPayouts = List.copyOf(Objects.requireNonNullElse(returnedPayouts, List.of()));
+    }
+
+    public Billing(String id, @Nullable String feePlan, List<BankDetails> bankAccounts) {
+      this(id, feePlan, bankAccounts, List.of());
     }
   }
 

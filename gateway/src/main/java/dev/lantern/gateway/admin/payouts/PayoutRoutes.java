@@ -23,6 +23,8 @@ import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.payout.PayoutCoordinator;
 import dev.lantern.payments.payout.ShardCaller;
 import dev.lantern.payments.proto.Adjustment;
+import dev.lantern.payments.proto.FindPayout;
+import dev.lantern.payments.proto.FoundPayout;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.PayoutCommand;
 import dev.lantern.payments.proto.PayoutReturn;
@@ -157,10 +159,22 @@ public final class PayoutRoutes {
         PayoutReturn.newBuilder()
             .setKey(PayoutKeys.parseId(id).orElseThrow(missingError))
             .setReason(MerchantAdminApi.requireText("reason", body.reason()).strip());
+    int merchant = payoutReturn.getKey().getMerchant();
+    Operation payout =
+        shards
+            .startCall(
+                PayoutKeys.getShard(merchant, shards.getShardCount()),
+                FindPayout.newBuilder().setKey(payoutReturn.getKey()).build(),
+                FoundPayout.getDefaultInstance())
+            .get()
+            .getView()
+            .getOperation();
+    // This precedes the posting, so that no run finds the amount beside a usable account.
+    if (payout.getPosting().getPayout().hasDestination()) {
+      billing.suspendDestination(payout);
+    }
     PayoutStatus status =
-        submitCommand(
-            payoutReturn.getKey().getMerchant(),
-            PayoutCommand.newBuilder().setPayoutReturn(payoutReturn));
+        submitCommand(merchant, PayoutCommand.newBuilder().setPayoutReturn(payoutReturn));
     if (!status.hasOperation()) {
       throw missingError.get();
     }
