@@ -11,14 +11,18 @@ import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static dev.lantern.simulation.SettlementScenarios.sumSettledAmounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.PayoutCommand;
 import dev.lantern.payments.proto.PayoutRun;
 import dev.lantern.payments.proto.PayoutStatus;
 import dev.lantern.payments.proto.PayoutTotals;
 import dev.lantern.payments.proto.ReadPayoutTotals;
+import dev.lantern.payments.settlement.proto.RecordDifferences;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import dev.lantern.simulation.machine.Machine;
@@ -83,6 +87,18 @@ class UnsettledFundsTest {
     fixture.closeBatch();
 
     assertThat(cutRun()).isEqualTo(sumSettledAmounts(fixture) - (amount - 100));
+
+    // A later report lists the line again, which raises the same exception.
+    SettlementException mismatch = getOpenException();
+    RecordDifferences.Builder differences =
+        RecordDifferences.newBuilder()
+            .addExceptions(mismatch.toBuilder().setBatchId(2).clearWithholdsFunds());
+    fixture.callShard(
+        References.getShard(mismatch.getTransaction().getReference()),
+        SettlementCommand.newBuilder().setRecordDifferences(differences).build(),
+        Empty.getDefaultInstance());
+    assertThat(resolveException(fixture, mismatch, Action.MARK_APPROVED)).isEmpty();
+    assertThat(readBalance(fixture).getPending()).isZero();
     auditLedger(fixture);
   }
 
@@ -122,7 +138,7 @@ class UnsettledFundsTest {
 
   private SettlementException getOpenException() {
     return findOpenExceptions(fixture).stream()
-        .filter(SettlementException::hasTransaction)
+        .filter(SettlementException::getWithholdsFunds)
         .findFirst()
         .orElseThrow();
   }

@@ -135,10 +135,14 @@ public final class ExceptionTable {
 
   /** Stores {@code builder}, and updates the funds, the open counts and the pending refunds. */
   public void putException(SettlementException.Builder builder) {
+    ExceptionKey key = builder.getKey();
+    SettlementException previous = findException(key);
+    // An exception that is raised again takes over the funds of the one that it replaces.
+    if (previous != null && previous.getWithholdsFunds()) {
+      builder.setWithholdsFunds(true);
+    }
     new UnsettledFunds(shard).updateFunds(builder);
     SettlementException exception = builder.build();
-    ExceptionKey key = exception.getKey();
-    SettlementException previous = findException(key);
     boolean wasOpen = previous != null && !previous.getIsClosed();
     long change = (exception.getIsClosed() ? 0L : 1L) - (wasOpen ? 1 : 0);
     openCounts.merge(key.getAcquirer(), change, Long::sum);
