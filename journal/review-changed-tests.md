@@ -205,3 +205,27 @@ A model that wrote none of them read their differences.
 | `StaleSchedule` takes a setup | As strict. Reading it did not show that it could not pass with the `spread` layout; [a campaign did](fault-campaigns.md#release-040) |
 | The bitmaps in `IsoCodecTest` | As strict. The one new bit, `0x20` of the eighth byte, is field 59, and `0017` is its length and value, between fields 49 and 90. Release 0.3.0 sent that field too, but its link added it after the codec, so the test now pins more of the frame |
 | The audit's decision wait, from 59 to 49 s | **A changed expectation,** justified. The documented wait fell from 60 to 50 s, and the margin is still 1 s. The audit sets no upper bound; `PendingWaitTest` pins the 50 s, and on real processes seven payments got 202 after 50.3 to 50.4 s |
+
+## Tests that changed after 19635953
+
+A model that wrote none of these changes read their differences, up to b28fa077, and ran none of them. New cases are left out.
+
+| Change | Verdict |
+| --- | --- |
+| `HandshakeQueueTest` tests a queue without a loop | It lost the closing at expiry, the eviction and the reset. After this review, `WaitingConnectionTest` restored them on a real listener. **Narrower in one point:** nothing asserts that a reset logs no error. The flood case is stricter, with 6 steps in place of 250 |
+| `GatewayChoiceTest`, 4 links in place of 8 | **A changed expectation,** justified: two edges now divide the 16 links. It is still exact, and so is the share |
+| `SessionResumeTest`, the dead gateway's requests in place of 50 | As strict: the replays must equal what that gateway received, which must be 45 to 55 |
+| `SettlementExceptionTest` allows three actions for `missing_from_report` | **A changed expectation,** justified by the two new remedies. `adopt` is still refused |
+| `MerchantRegistryTest`, `AcquirerCheckTest`, `WarmUpTest`, `SaleCaptureTest`, `IndependentHostIT`, `BrowserAccessCases`, `StoredDataIT`, `UnsettledFundsTest` | Stricter: every earlier value or condition is still asserted, and the host refuses more |
+| `PayoutIT` pays nothing after a return until the account changes | **A changed expectation,** justified. The same payout is still required afterwards |
+| `BillingCommandsTest`, the error for an account number alone | As strict. The row is still refused, and the earlier message has a new case |
+| `MoneyChecker` leaves out an adjustment with a source | Justified. Such a reversal no longer explains a difference, so it passes only if the charge never settled. `MoneyCheckerTest` has both directions |
+| `BacklogBackupTest` blocks the first background download | As strict. Only the trigger follows the new order of imports |
+| `StaleRebuildTest`, `AdoptionBaseTest`, `DisputeTest`, `LostRefundsTest`, `ModelAcquirer` | As strict: extracted helpers and moved code. `StaleRebuildTest` now also starts site b before its replay, which is already running in the earlier case |
+| `ColdSchedule` with a second takeover | Stricter: it damages files, and destroys objects after the recovery. A site that may serve alone still loses no object |
+| `ModelBatches` offers ranges | The invariants are unchanged. The seeded schedules are too small to use ranges, so only `RangedReportTest` covers them |
+| The audit's `gap-keeps-approvals` | Looser in one case that docs/backup.md documents: a key whose authorization was canceled in the gap may pay again. Stricter otherwise: the excuse now covers only that id |
+| The audit's 30 s limit, and `capture` records in its contract check | Stricter |
+
+The reviewer itself changed three things, and nobody else has read them. `StaleSchedule` [starts a returning witness first](fault-campaigns.md#release-040), with the `spread` layout only.
+The model's acquirers that reverse by reference now ask for the card. `CiphertextChecker` is new, and two planted bugs test it.

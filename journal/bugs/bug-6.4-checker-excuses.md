@@ -21,7 +21,7 @@ whatever call failed, except on an operator's command, around a gap or before an
 | A pending follow-up has any open exception about its payment | Only after a restore. Otherwise the exception must name it |
 
 Some excuse must remain, since a host that is down through its margin settles its strays. A stray needs up to 12 s to become visible before its void. With 10 s in place of 20,
-24 of 2,500 seeds failed, and 20 of those also with 15 s. Their traces were not examined.
+24 of 2,500 seeds failed, and 20 of those also with 15 s. [The cause](../fault-campaigns.md#the-fault-free-window-of-15-s) is the backoff of a refused void.
 The excuses for a gap and for the time before an upgrade ends remain.
 
 ## Tests
