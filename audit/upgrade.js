@@ -12,7 +12,7 @@ export function installOldRelease(directory, oldLauncher) {
   const launcher = resolve(directory, "launcher");
   const script = `#!/bin/sh
 launcher=$NEW_LAUNCHER
-case $1 in init | edge | gateway | store | witness | log-replica) launcher=$OLD_LAUNCHER ;; esac
+case $1 in init | gateway | store | witness | log-replica) launcher=$OLD_LAUNCHER ;; esac
 for argument; do
   if [ -e "$0.\${argument#--node=}" ]; then launcher=$NEW_LAUNCHER; fi
   # The sandbox writes a setting that the previous release refuses.
