@@ -8,7 +8,7 @@ simulator and on the real storage engine. It started no real cluster. The two wo
 
 | Finding | Evidence | State |
 | --- | --- | --- |
-| A stale site that returned through a snapshot lost approvals, although it and the log replicas had kept their disks | `StaleRebuildTest`: 3 of its 4 seeds fail without the fix | Fixed, except for a source that lacks the files |
+| A stale site that returned through a snapshot lost approvals, although it and the log replicas had kept their disks | `StaleRebuildTest`: 3 of its 4 seeds fail without the fix | Fixed, except [after the loss of a disk](#a-source-without-the-files) |
 | An archive's snapshot could lack the keys of a skipped tail | `BacklogBackupTest` got such a snapshot. The effect on a restore is from reading | Fixed |
 | An emptied cold target counted as a copy for up to a week | `ColdStorageTest.replacesEveryObjectOfAnEmptiedTargetAfterTheFirstLossIsFound` failed | Fixed |
 | The archive names a segment by the revision that one store listed, and may read it from another that is behind. It then keeps erased data | Reading | Open |
@@ -33,8 +33,20 @@ Without the stall, all 8 seeds of the first probe kept every approval, and with 
 | Give the log replicas every segment of an absence | Deltas have gaps by design, after each new term and beyond their size limits |
 | The snapshot includes the segments after the receiver's last one | Chosen, for a store that has state and whose site is absent or that holds the base. An empty store still joins early |
 
-The source includes only the files that it has. One that is itself still fetching, or that has adopted cold objects of an absence longer than
-the hot window, leaves the earlier window open.
+### A source without the files
+
+That fix included only the files that the source had. Three more cases were later added to `StaleRebuildTest`:
+
+| Case | Seeds of 4 that lost approvals | Fix |
+| --- | --- | --- |
+| The source is still fetching | 4 | It refuses a receiver that holds the base, and requests the files. The receiver resumes its copy of the journal meanwhile |
+| The source has only cold objects | 3 | The same. It loads them, and keeps them while the receiver repeats its request |
+| An empty store of the stale site joins first, and its stale store starts after the active site's loss | 3, in the test's first version | The log replicas keep the tail for it, up to 10 minutes. It also gave up the tail at once, because the witnesses have no base until the takeover's set is installed |
+
+An export that finds a segment damaged and leaves it out is refused too, which no test shows. A receiver without the base is never refused, since a segment that is lost for good must not stop its join.
+
+One order remains, by reading: the empty store joins, the stale store then installs a snapshot while the active site is alive, and that site is destroyed before either has fetched the tail's segments.
+Closing it needs a base that advances only when the standby has the segments.
 
 ### A snapshot without keys
 
@@ -67,7 +79,7 @@ Not tried: real processes, an S3 service, an upgrade under load, a restore after
 | --- | --- |
 | `takesOverWithin30SecondsWhateverTheLengthOfTheTail` | Stricter: four lengths, with the same seed, disk and limit |
 | `TailRetentionTest` | Stricter: the expected failure is now required to pass |
-| `ColdSchedule` | Weaker than its first version: a run with a second takeover destroys no copy. The case is a documented exception to "a lost object never stops new payments" |
+| `ColdSchedule` | Weaker than its first version: a run with a second takeover destroys no copy. The case is a documented exception to "a lost object never stops new payments". Such a run now damages files that have an object, and destroys objects once both sites are back |
 | `ColdStorageTest.boundsTheLocalSegmentsByTheHotWindow` | It checks only followers, so nothing bounds a leader's files |
 | `SealedSegmentsTest` | As strict. A damaged block must still never read as absent |
 | `PaymentChecker`, "a key has one outcome" | As strict for outcomes and amounts. It also accepts a ciphertext that returns after its erasure |

@@ -74,8 +74,50 @@ with `--duration 8 --drain-timeout 6 --check responses` and an absence of 120 s.
 **Neither the import nor the edges' changes explain it.** The differences follow the stolen time, and the payments of second 0 wait about 3.7 s in every variant. So the delay arises before
 the background transfers matter. Each run left under 4% idle in its worst second, and the generator lagged by 1.3 to 1.9 s at p99. Each also has about 5,300 unanswered checkouts, probably from the short drain.
 
-Not yet tested: the key query that each new payment needs until the import ends, the time until the shards have leaders, and the machine's saturation, which the CPU time of the later features adds to.
-The run of 0.934 s was also a single one. Repeat it at 92086b20 first, and then compare both at half the rate.
+### A timeline of the first seconds
+
+Twelve runs followed on two machines with 32 cores, with `--absence 45 --warm-up 20 --duration 3 --drain-timeout 2 --check responses`. They sampled each role's CPU time and
+counted the responses in each 250 ms. The scripts and switches are in e815b846 and a9d7f1e6. The short warm-up made checkouts fail before some incidents, so the table has the
+median latency of the payments of the first half second, which includes about 0.8 s at the acquirer. A checkout is late above about 3.8 s. One run each, unless two figures are given.
+
+| Variant | Latency, s | Index files imported, s after the kill | Failed checkouts, s |
+| --- | --- | --- | --- |
+| 92086b20 | 3.07, 3.14 | | 2.85, 0.88 |
+| Unchanged | 3.91 | 2.5 to 3.0 | 1.48 |
+| A key answer repeats only its own reads. The rows below include this | 3.52, 3.35 | 2.5 to 2.9 | 1.46, 1.13 |
+| No key query, which is unsafe | 3.60 | 2.4 to 3.2 | 0.99 |
+| Import and fetch 3.5 s later | 3.45 | 5.9 to 6.6 | 6.26, nearly all before the incident |
+| The earlier warm-up, which leaves surplus connections | 3.60 | 2.6 to 3.5 | 5.01, nearly all before the incident |
+| **Import right after the skip, and fetch 3.5 s later** | 3.20 | 1.0 to 1.3 | 0.88 |
+| 92086b20 with the later warm-up (ed3767c8), with 2 to 7 cores stolen | 4.69, 4.23 | | 4.20, 2.26 |
+| `kill-active --direct-links false`, its machine's first run | 3.41 | | 3.24 |
+
+- **The fixed delays had not changed.** Without stolen time, the stores had mostly skipped after 0.8 s, the epoch started after 1.7 s, and the shards had leaders after 2.0 s.
+- **From 2 to 4 s the machine is saturated,** with 1 to 3 cores idle. Handshakes of the generator and the edges take up to 20. The first payments are then within a few tenths of a second
+  of being late, so a little more work fails thousands of checkouts.
+- **The import had added its work to exactly that time,** and the key queries theirs until it ended. Each answer also repeated every waiting read of its shard. Removing either one alone left the other, which probably explains the first experiment.
+- **The stores had been nearly idle from 0.8 to 1.9 s,** while the witnesses decided. The import now runs there if the delta took at most 1.5 s, and pauses for the term's first 3.5 s.
+  Without that condition, it delayed the other shards' deltas on the simulator's slow disk beyond 30 s.
+- **The price:** the absence's segments reach the new site up to 3.5 s later.
+- **Wrong guesses:** that the query's round trip mattered, and that the surplus connections of the earlier warm-up explained the old figure. The runs of ed3767c8 were too disturbed to settle the second.
+
+With the absence of 120 s and `--duration 8 --drain-timeout 6 --check responses`, as for the 2.625 s above, three runs of ad31bf0f in this order on a fresh machine:
+
+| Failed checkouts, s | Late | Unanswered | Imported, s after the kill | Stolen: mean, worst second |
+| --- | --- | --- | --- | --- |
+| 2.117 | 19,074 | 5,448 | 1.8 to 2.8 | 0.23, 1.75% |
+| 0.957 | 5,883 | 5,474 | 1.5 to 6.6 | 0.23, 9.6% |
+| 0.902 | 5,598 | 5,126 | 1.4 to 1.9 | 0.03, 0.14% |
+
+Two of three meet the target of 1.1 s. In the first, the generator also failed 750 checkouts at its own limits. No run of the old code alternated with these, and none used the default options.
+A longer absence does not finish its import before the term.
+
+### A log replica's reads
+
+| Option | Result on the slow disk |
+| --- | --- |
+| Every read of a file waits in one queue, and enters the disk's thread one at a time, with or without priorities | Two of four tails missed the 30 s, probably because a block of the journal then precedes each range of a delta |
+| Only the background transfers do so | Chosen. A journal read waits for one of their ranges at most, but still behind deltas |
 
 ## What remains linear
 
