@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BacklogStorage extends ForwardingShardStorage implements Backlog {
   private static final byte KEY_PREFIX = 0x3D;
+  private static final boolean WAKE_ALL = "wake-all".equals(System.getenv("VARIANT"));
+  private static final boolean NO_QUERY = "no-query".equals(System.getenv("VARIANT"));
   private static final byte FILE_ROW = 0;
 
   /** Marks a deferrable entry that was deleted before its file was imported. */
@@ -94,7 +96,7 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
   @Override
   public long findIndexEntryAfter(long hash, long earlierSequence) {
     long sequence = storage.findIndexEntry(hash);
-    if (sequence == NO_SEQUENCE && earlierSequence < lastSequence) {
+    if (sequence == NO_SEQUENCE && earlierSequence < lastSequence && !NO_QUERY) {
       requireAbsence(hash);
     }
     return sequence;
@@ -187,7 +189,7 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
       candidateIdsByHash.pollFirstEntry();
     }
     if (!answeredHashes.isEmpty()) {
-      readResumer.accept(cause -> cause.awaitsAnyHash(answeredHashes));
+      readResumer.accept(cause -> WAKE_ALL ? cause.findEndSequence().isEmpty() : cause.awaitsAnyHash(answeredHashes));
     }
   }
 
