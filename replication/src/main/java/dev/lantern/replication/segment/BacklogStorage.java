@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +60,7 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
   private final Set<Long> demandedHashes = new LinkedHashSet<>();
   private final Set<IndexFile> demandedFiles = new LinkedHashSet<>();
   private Runnable demandListener = () -> {};
-  private Runnable readResumer = () -> {};
+  private Consumer<Predicate<MissingSegmentException>> readResumer = _ -> {};
   private long lastSequence;
   private boolean hasDeletions;
   private boolean isComplete;
@@ -105,7 +107,7 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
       if (demandedHashes.size() < MAX_DEMANDED_HASH_COUNT && demandedHashes.add(hash)) {
         demandListener.run();
       }
-      throw new MissingSegmentException("hash=" + hash + " may be in a missing index file");
+      throw MissingSegmentException.createForHash(hash);
     }
     for (long id : candidateIds) {
       if (filesById.get(id) instanceof IndexFile file) {
@@ -175,22 +177,23 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
           .computeIfAbsent(answer.getCandidateHashes(index), _ -> new ArrayList<>())
           .add(answer.getCandidateFileIds(index));
     }
-    boolean hasNewAnswer = false;
+    Set<Long> answeredHashes = new HashSet<>();
     for (long hash : answer.getHashesList()) {
-      hasNewAnswer |=
-          candidateIdsByHash.putIfAbsent(hash, candidates.getOrDefault(hash, List.of())) == null;
+      if (candidateIdsByHash.putIfAbsent(hash, candidates.getOrDefault(hash, List.of())) == null) {
+        answeredHashes.add(hash);
+      }
     }
     while (candidateIdsByHash.size() > MAX_ANSWER_COUNT) {
       candidateIdsByHash.pollFirstEntry();
     }
-    if (hasNewAnswer) {
-      resumeReads();
+    if (!answeredHashes.isEmpty()) {
+      readResumer.accept(cause -> cause.awaitsAnyHash(answeredHashes));
     }
   }
 
   @Override
   public void resumeReads() {
-    readResumer.run();
+    readResumer.accept(cause -> cause.findEndSequence().isEmpty());
   }
 
   @Override
@@ -214,8 +217,8 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
     isComplete = true;
   }
 
-  /** Sets the callback that repeats the reads which have thrown. */
-  void setReadResumer(Runnable resumer) {
+  /** Sets the callback that repeats the reads whose exception satisfies its argument. */
+  void setReadResumer(Consumer<Predicate<MissingSegmentException>> resumer) {
     readResumer = resumer;
   }
 

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,9 +107,9 @@ public final class SegmentInventory {
     waitingReads.runTask(task);
   }
 
-  /** Repeats the tasks that wait for history other than a segment. */
-  public void resumeReads() {
-    waitingReads.resumeTasks(0);
+  /** Repeats the waiting tasks whose exception satisfies {@code isResolved}. */
+  void resumeReads(Predicate<MissingSegmentException> isResolved) {
+    waitingReads.resumeMatchingTasks(isResolved);
   }
 
   /** Drops the tasks that wait in {@link #runWhenReadable}. */

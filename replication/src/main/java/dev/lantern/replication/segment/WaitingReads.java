@@ -5,14 +5,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /** Tasks that have met missing history. One that waits long is dropped: its client retransmits. */
 final class WaitingReads {
   private static final int MAX_TASK_COUNT = 8_192;
   private static final int MAX_WAIT_TICKS = 40;
 
-  /** {@code endSequence} is that of the awaited segment, or 0 for other history. */
-  private record Waiter(Runnable task, long endSequence, long deadlineTick) {}
+  private record Waiter(Runnable task, MissingSegmentException cause, long deadlineTick) {}
 
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long tickCount;
@@ -21,9 +21,14 @@ final class WaitingReads {
     runTask(task, tickCount + MAX_WAIT_TICKS);
   }
 
+  /** {@code endSequence} is that of the awaited segment, or 0 for other history. */
   void resumeTasks(long endSequence) {
+    resumeMatchingTasks(cause -> cause.findEndSequence().orElse(0) == endSequence);
+  }
+
+  void resumeMatchingTasks(Predicate<MissingSegmentException> isResolved) {
     List<Waiter> resumed = new ArrayList<>();
-    waiters.removeIf(waiter -> waiter.endSequence() == endSequence && resumed.add(waiter));
+    waiters.removeIf(waiter -> isResolved.test(waiter.cause()) && resumed.add(waiter));
     resumed.forEach(waiter -> runTask(waiter.task(), waiter.deadlineTick()));
   }
 
@@ -41,7 +46,7 @@ final class WaitingReads {
       task.run();
     } catch (MissingSegmentException e) {
       if (waiters.size() < MAX_TASK_COUNT) {
-        waiters.add(new Waiter(task, e.findEndSequence().orElse(0), deadlineTick));
+        waiters.add(new Waiter(task, e, deadlineTick));
       }
     }
   }
