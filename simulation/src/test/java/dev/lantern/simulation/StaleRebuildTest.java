@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
+import dev.lantern.replication.proto.HistoryMessage;
+import dev.lantern.replication.proto.SegmentCounts;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
 import dev.lantern.simulation.machine.Machine;
+import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +27,8 @@ class StaleRebuildTest {
   private static final int SHARD = 1;
 
   private SimulatedCluster cluster;
+  private ClusterWaiter waiter;
+  private Merchants merchants;
   private boolean hasRequestedSnapshot;
 
   /** Whether a segment is sealed between two leaders' deltas depends on the seed. */
@@ -39,20 +45,70 @@ class StaleRebuildTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("selectSeeds")
   void keepsEveryApprovalOfTheAbsence(long seed) {
+    createClusterAndMerchants(seed);
+    runPaymentsWithoutSiteB();
+    leadWithRebuiltStore();
+    finishPayments();
+
+    startSiteBWithStalledTailCopy(8);
+
+    assertEveryApprovalSurvivesSiteA();
+  }
+
+  /** The only files of the tail's segments are on a dead store, so site b must copy the journal. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("selectSeeds")
+  void keepsEveryApprovalIfTheSourceIsStillFetching(long seed) {
+    createClusterAndMerchants(seed);
+    dropHistoryMessages(history -> history.hasOffer() || history.hasRangeRequest());
+    runPaymentsWithoutSiteB();
+    finishPayments();
+    leadWithRebuiltStore();
+    assertThat(countLeaderSegments().getMissingCount()).isPositive();
+
+    startSiteBWithStalledTailCopy(8);
+
+    assertEveryApprovalSurvivesSiteA();
+  }
+
+  /** The journal stays unreachable, so the source must load the segments for its snapshot. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("selectSeeds")
+  void keepsEveryApprovalIfTheSourceHasOnlyColdObjects(long seed) {
+    createClusterAndMerchants(seed);
+    var _ = new SimulatedColdStorage(cluster, /* hotWindowBytes= */ 0);
+    dropHistoryMessages(history -> history.hasOffer() || history.hasRangeRequest());
+    runPaymentsWithoutSiteB();
+    finishPayments();
+    leadWithRebuiltStore();
+    assertThat(countLeaderSegments().getEvictedCount()).isPositive();
+
+    startSiteBWithStalledTailCopy(3_600);
+
+    assertEveryApprovalSurvivesSiteA();
+  }
+
+  private void createClusterAndMerchants(long seed) {
     cluster = createCluster(seed);
-    ClusterWaiter waiter = new ClusterWaiter(cluster);
-    Merchants merchants = new Merchants(cluster);
+    waiter = new ClusterWaiter(cluster);
+    merchants = new Merchants(cluster);
     cluster.useSmallSegments();
+  }
+
+  private void runPaymentsWithoutSiteB() {
     waiter.requireCondition("the cluster serves", cluster::isFullyRedundant);
     merchants.start();
     runFor(5);
     findMachines(Location.B).forEach(Machine::kill);
     runFor(20);
-    leadWithRebuiltStore();
+  }
+
+  private void finishPayments() {
     merchants.stop();
     waiter.requireCondition("every key gets an outcome", merchants::isFinished);
+  }
 
-    startSiteBWithStalledTailCopy();
+  private void assertEveryApprovalSurvivesSiteA() {
     waiter.requireCondition("site b joins", this::hasMemberAtSiteB);
     runFor(5);
     findMachines(Location.A).forEach(StaleRebuildTest::destroyMachine);
@@ -61,6 +117,22 @@ class StaleRebuildTest {
 
     assertThat(hasRequestedSnapshot).isTrue();
     assertThat(waiter.waitUntil(merchants::isFinished, SECONDS.toNanos(180))).isTrue();
+  }
+
+  private void dropHistoryMessages(Predicate<HistoryMessage> filter) {
+    cluster.dropMessages(
+        message -> message instanceof ShardMessage sent && filter.test(sent.getHistory()));
+  }
+
+  private SegmentCounts countLeaderSegments() {
+    String leaderName = getConfiguration().getLeader().getNode();
+    return cluster.getMachines(ReplicaMachine.class).stream()
+        .filter(store -> store.getNode().name().equals(leaderName))
+        .flatMap(store -> store.createReport().getReplicasList().stream())
+        .filter(report -> report.getShard() == SHARD)
+        .findFirst()
+        .orElseThrow()
+        .getSegments();
   }
 
   /** Its journal starts after the end of site b's. */
@@ -76,8 +148,8 @@ class StaleRebuildTest {
     runFor(20);
   }
 
-  private void startSiteBWithStalledTailCopy() {
-    long stallEndNanos = cluster.getWorld().getNowNanos() + SECONDS.toNanos(8);
+  private void startSiteBWithStalledTailCopy(int stallSeconds) {
+    long stallEndNanos = cluster.getWorld().getNowNanos() + SECONDS.toNanos(stallSeconds);
     cluster.dropMessages(message -> {
       if (!(message instanceof ShardMessage sent)
           || !sent.hasSender()

@@ -146,6 +146,16 @@ public final class ColdTier implements SegmentCopies {
   }
 
   @Override
+  public List<String> requestFiles(long afterSequence) {
+    List<SealedSegment> segments =
+        inventory.listSegments(afterSequence, Integer.MAX_VALUE).stream()
+            .filter(this::isBuilt)
+            .toList();
+    segments.forEach(inventory::requestLocalCopy);
+    return segments.stream().map(SegmentFormat::getFileName).toList();
+  }
+
+  @Override
   public List<SegmentRevision> listSegments(long afterSequence, int maxCount) {
     return inventory.listSegments(afterSequence, maxCount).stream()
         .map(segment ->

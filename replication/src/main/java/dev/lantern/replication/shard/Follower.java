@@ -63,6 +63,11 @@ final class Follower implements ShardRole {
     isCopyingTail = false;
   }
 
+  /** The log replicas' journal can produce the segments that a snapshot's source lacks. */
+  void resumeTailCopy() {
+    hasTailCopyFailed = false;
+  }
+
   boolean isLeaderSilent() {
     return silentTicks >= ReplicationSettings.FAILURE_TIMEOUT_TICKS;
   }

@@ -77,6 +77,7 @@ final class ReplicaRebuilder {
   private long leaderCommitIndex;
   private boolean isUrgent;
   private boolean isShortOfSpace;
+  private boolean sourceLacksSegments;
 
   /** Whether the replica has waited since the manifest arrived, so that the source may be gone. */
   private boolean isManifestStale;
@@ -161,8 +162,9 @@ final class ReplicaRebuilder {
     if (state != State.REQUESTING || response.getRequestId() != stateId) {
       return;
     }
+    sourceLacksSegments = response.getLacksSegments();
     if (!response.hasManifest()) {
-      abandonSource("it has no usable checkpoint");
+      abandonSource(sourceLacksSegments ? "it lacks segments" : "it has no usable checkpoint");
       return;
     }
     export = response;
@@ -213,6 +215,10 @@ final class ReplicaRebuilder {
 
   boolean isWaitingForSpace() {
     return state == State.WAITING_FOR_SPACE;
+  }
+
+  boolean isWaitingForSegments() {
+    return state == State.REQUESTING && sourceLacksSegments;
   }
 
   Optional<RebuildProgress> createProgress() {
@@ -307,6 +313,8 @@ final class ReplicaRebuilder {
               .setSuspectFile(suspectFile);
       if (needsTailSegments()) {
         applier.findHistory().map(History::getBuiltEnd).ifPresent(request::setFirstSegmentSequence);
+        // Without the base, this replica is no copy of them, and a lost one must not stop its join.
+        request.setRequiresEverySegment(!applier.needsSnapshot() && context.holdsBase(configuration));
       }
       context.sendSnapshotMessage(
           sources.getSource(), SnapshotMessage.newBuilder().setManifestRequest(request));

@@ -28,6 +28,12 @@ public interface SegmentCopies {
    */
   void loadFile(String name, Runnable onLoaded);
 
+  /**
+   * Returns the names of the built segments that end after {@code afterSequence}. Their files are
+   * kept for 10 s, and the absent ones are requested.
+   */
+  List<String> requestFiles(long afterSequence);
+
   /** Returns up to {@code maxCount} committed segments that end after {@code afterSequence}. */
   List<SegmentRevision> listSegments(long afterSequence, int maxCount);
 

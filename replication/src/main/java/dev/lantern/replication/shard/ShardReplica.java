@@ -119,7 +119,9 @@ final class ShardReplica {
           follower.isBeforeLeaderStart()
               || (canApply && (follower.isLeaderSilent() || follower.isCopyingTail())),
           history.hasDeltaAhead());
-      if (view.getShardsCount() > 0 && tailCopier.isExhausted(configuration)) {
+      if (snapshots != null && snapshots.isWaitingForSegments()) {
+        follower.resumeTailCopy();
+      } else if (view.getShardsCount() > 0 && tailCopier.isExhausted(configuration)) {
         follower.abandonTailCopy();
       }
       startElectionIfAppointed();

@@ -9,14 +9,17 @@ import dev.lantern.replication.proto.RangeRequest;
 import dev.lantern.replication.proto.RangeResponse;
 import dev.lantern.replication.proto.RebuildLease;
 import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.proto.SnapshotFile;
 import dev.lantern.replication.proto.SnapshotManifest;
 import dev.lantern.replication.proto.SnapshotMessage;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +45,7 @@ final class SnapshotServer {
     private int remainingTicks;
     private SnapshotFiles.@Nullable Export export;
     private long exportId;
-    private long exportRequestId;
+    private ManifestRequest exportRequest = ManifestRequest.getDefaultInstance();
     private boolean isExporting;
 
     private void closeExport() {
@@ -137,8 +140,9 @@ final class SnapshotServer {
     SnapshotFiles.Export export = lease.export;
     if (export != null
         && export.getManifest().getPosition().getIndex() >= request.getMinIndex()
+        && hasRequiredSegments(lease.exportRequest, request)
         && (request.getSuspectFile().isEmpty()
-            || request.getRequestId() == lease.exportRequestId)) {
+            || request.getRequestId() == lease.exportRequest.getRequestId())) {
       sendManifest(lease, request);
       return;
     }
@@ -147,16 +151,7 @@ final class SnapshotServer {
       sendManifest(lease, request);
     } else if (applier.getStateMachine().getCheckpointPosition().getIndex()
         >= request.getMinIndex()) {
-      lease.isExporting = true;
-      applier
-          .getStateMachine()
-          .getSnapshotFiles()
-          .exportSnapshot(
-              request.getSuspectFile(),
-              request.hasFirstSegmentSequence()
-                  ? request.getFirstSegmentSequence()
-                  : Long.MAX_VALUE,
-              result -> finishExport(lease, request, result));
+      startExport(lease, request);
     } else if (applier.needsSnapshot() || context.log().getLastIndex() < request.getMinIndex()) {
       sendManifest(lease, request);
     }
@@ -217,14 +212,58 @@ final class SnapshotServer {
     return lease;
   }
 
+  /** Returns whether the export that {@code exported} has caused also satisfies {@code request}. */
+  private static boolean hasRequiredSegments(ManifestRequest exported, ManifestRequest request) {
+    return !request.getRequiresEverySegment()
+        || (exported.getRequiresEverySegment()
+            && exported.getFirstSegmentSequence() <= request.getFirstSegmentSequence());
+  }
+
+  private void startExport(Lease lease, ManifestRequest request) {
+    long firstSequence =
+        request.hasFirstSegmentSequence() ? request.getFirstSegmentSequence() : Long.MAX_VALUE;
+    Optional<History> history =
+        applier.findHistory().filter(_ -> request.getRequiresEverySegment());
+    List<String> requiredNames =
+        history.map(it -> it.getSegmentCopies().requestFiles(firstSequence)).orElse(List.of());
+    if (requiredNames.stream().anyMatch(name -> history.orElseThrow().findFileSize(name).isEmpty())) {
+      reportLackOfSegments(lease, request);
+      return;
+    }
+    lease.isExporting = true;
+    applier
+        .getStateMachine()
+        .getSnapshotFiles()
+        .exportSnapshot(
+            request.getSuspectFile(),
+            firstSequence,
+            result -> finishExport(lease, request, requiredNames, result));
+  }
+
+  private static boolean containsFiles(SnapshotManifest manifest, List<String> names) {
+    return manifest.getFilesList().stream()
+        .map(SnapshotFile::getName)
+        .collect(Collectors.toSet())
+        .containsAll(names);
+  }
+
   private void finishExport(
-      Lease lease, ManifestRequest request, Optional<SnapshotFiles.Export> result) {
+      Lease lease,
+      ManifestRequest request,
+      List<String> requiredNames,
+      Optional<SnapshotFiles.Export> result) {
     lease.isExporting = false;
     lease.export = result.orElse(null);
     lease.exportId = context.loop().scheduler().getRandom().nextLong();
-    lease.exportRequestId = request.getRequestId();
+    lease.exportRequest = request;
     if (!leasesByNode.containsValue(lease)) {
       lease.closeExport();
+      return;
+    }
+    // The export itself can find a segment damaged, and then leaves it out.
+    if (result.isPresent() && !containsFiles(result.get().getManifest(), requiredNames)) {
+      lease.closeExport();
+      reportLackOfSegments(lease, request);
       return;
     }
     result.ifPresent(export ->
@@ -242,6 +281,16 @@ final class SnapshotServer {
     if (lease.export != null) {
       response.setExportId(lease.exportId).setManifest(lease.export.getManifest());
     }
+    sendResponse(lease, response);
+  }
+
+  private void reportLackOfSegments(Lease lease, ManifestRequest request) {
+    sendResponse(
+        lease,
+        ManifestResponse.newBuilder().setRequestId(request.getRequestId()).setLacksSegments(true));
+  }
+
+  private void sendResponse(Lease lease, ManifestResponse.Builder response) {
     context.sendSnapshotMessage(
         lease.holder.getNode(), SnapshotMessage.newBuilder().setManifestResponse(response));
   }

@@ -72,6 +72,11 @@ final class SnapshotTransfers {
     }
   }
 
+  /** Returns whether no snapshot is offered, because its source lacks segments of the tail. */
+  boolean isWaitingForSegments() {
+    return rebuilder.isWaitingForSegments();
+  }
+
   void handleAcceptedRange(EntryRange range) {
     rebuilder.handleAcceptedRange(range);
   }
