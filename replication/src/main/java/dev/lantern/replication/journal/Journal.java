@@ -90,6 +90,7 @@ public final class Journal {
   private final Settings settings;
   private final SegmentFiles files;
   private final BlockReader reader;
+  private final FileReadQueue fileReads;
   private final SegmentCompactor compactor;
   private final SortedMap<Integer, LogIndex> indexesByShard;
 
@@ -137,6 +138,7 @@ public final class Journal {
         JournalRecovery.recover(environment.disk(), settings.segmentBytes(), randomId);
     this.files = new SegmentFiles(environment.disk(), recovery.segments);
     this.reader = new BlockReader(environment.disk(), files, settings.blockCacheBytes());
+    this.fileReads = new FileReadQueue(environment.background());
     this.compactor = new SegmentCompactor(environment.disk(), files, settings.segmentBytes());
     this.indexesByShard = recovery.indexesByShard;
     this.clusterRecord = ClusterRecord.parseFrom(recovery.clusterRecord);
@@ -478,5 +480,9 @@ public final class Journal {
   /** Lets a log replica keep other files beside the journal, through the background thread. */
   public Environment getEnvironment() {
     return environment;
+  }
+
+  public FileReadQueue getFileReads() {
+    return fileReads;
   }
 }

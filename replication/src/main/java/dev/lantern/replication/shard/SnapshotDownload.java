@@ -127,6 +127,7 @@ final class SnapshotDownload {
               .setFileName(files.get(nextFileIndex).getName())
               .setOffset(nextOffset)
               .setByteCount((int) byteCount)
+              .setIsDeferrable(window.isPaced())
               .build();
       nextOffset += byteCount;
       inFlightBytes += byteCount;

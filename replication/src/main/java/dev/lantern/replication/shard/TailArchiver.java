@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.journal.FileReadQueue;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Delta;
@@ -79,6 +80,7 @@ final class TailArchiver implements HistoryTransfers {
   private final IndexFilters filters;
   private final StoreProgressTracker storeProgress;
   private final Executor diskThread;
+  private final FileReadQueue fileReads;
   private final Map<String, ServedFile> filesByName = new HashMap<>();
   private final Map<String, Set<Location>> sitesBySegment = new HashMap<>();
   private final Set<PendingRange> pendingRanges = new HashSet<>();
@@ -103,6 +105,7 @@ final class TailArchiver implements HistoryTransfers {
   TailArchiver(ShardContext context, Journal journal) {
     this.context = context;
     this.diskThread = journal.getEnvironment().background();
+    this.fileReads = journal.getFileReads();
     this.maxDeltaBytes = TOTAL_DELTA_BYTES / context.loop().topology().getPaymentShardCount();
     this.archive = new TailArchive(journal.getEnvironment().disk(), context.shard(), maxDeltaBytes);
     this.peerCopies = new PeerCopies(context);
@@ -447,6 +450,7 @@ final class TailArchiver implements HistoryTransfers {
       return;
     }
     submitTask(
+        read -> fileReads.submitRead(range.getIsDeferrable(), read),
         () -> archive.readRange(range.getFileName(), range.getOffset(), range.getByteCount()),
         data -> {
           pendingRanges.remove(key);
@@ -456,7 +460,11 @@ final class TailArchiver implements HistoryTransfers {
 
   /** A failure, such as a full disk, yields nothing. The journal does not depend on these files. */
   private <T> void submitTask(DiskTask<T> task, Consumer<Optional<T>> onResult) {
-    diskThread.execute(() -> {
+    submitTask(diskThread, task, onResult);
+  }
+
+  private <T> void submitTask(Executor executor, DiskTask<T> task, Consumer<Optional<T>> onResult) {
+    executor.execute(() -> {
       Optional<T> result = runTask(task);
       context.loop().scheduler().execute(() -> onResult.accept(result));
     });

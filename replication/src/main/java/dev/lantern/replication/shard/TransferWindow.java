@@ -45,6 +45,10 @@ final class TransferWindow {
     return window;
   }
 
+  boolean isPaced() {
+    return isPaced;
+  }
+
   long getByteCount() {
     return isPaced ? byteCount : Long.MAX_VALUE;
   }
