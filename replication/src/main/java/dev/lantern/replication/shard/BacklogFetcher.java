@@ -66,7 +66,7 @@ final class BacklogFetcher {
 
   /** {@code isSiteInSync} tells that no shard of this site still needs the log replicas' disks. */
   void handleTick(boolean isSiteInSync) {
-    deferralTicks = isSiteInSync ? 0 : Math.max(0, deferralTicks - 1);
+    deferralTicks = isSiteInSync ? 0 : deferralTicks == 0 ? MAX_DEFERRAL_TICKS : deferralTicks - 1;
     querier.handleTick();
     demandTransfer.handleTick();
     backgroundTransfer.handleTick();

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Passes a store replica's events to the parts that fetch segments, and make and use deltas. */
 final class StoreHistoryTransfers implements HistoryTransfers {
   private final ShardContext context;
+  private static final String VARIANT = String.valueOf(System.getenv("VARIANT"));
+  private int inSyncTicks;
   private final Applier applier;
   private final DeltaPublisher publisher;
   private final TailSkipper skipper;
@@ -99,10 +101,13 @@ final class StoreHistoryTransfers implements HistoryTransfers {
     skipper.handleTick();
     applier.findHistory().ifPresent(this::continueRemoteReads);
     exchange.handleTick(lastView);
-    findBacklogFetcher().ifPresent(fetcher -> fetcher.handleTick(isSiteInSync()));
+    inSyncTicks = isSiteInSync() ? Math.min(inSyncTicks + 1, 1000) : 0;
+    boolean isSettled = inSyncTicks > (VARIANT.contains("late") ? 70 : 0);
+    boolean isEarly = VARIANT.contains("early") && inSyncTicks == 0;
+    findBacklogFetcher().ifPresent(fetcher -> fetcher.handleTick(isSettled || isEarly));
     // The index files are smaller than the segments, and spare each new payment a round trip.
     findSegmentFetcher()
-        .ifPresent(fetcher -> fetcher.handleTick(isSiteInSync() && backlogFetcher == null));
+        .ifPresent(fetcher -> fetcher.handleTick(isSettled && backlogFetcher == null));
   }
 
   @Override

@@ -38,7 +38,7 @@ final class LoadWorker implements Request.Listener {
    * for a handshake, and each late one makes its merchant open another, so an open-loop warm-up
    * left a backlog that lasted into the measured time (journal/cold-start-backlog.md).
    */
-  static final int MAX_WARM_UP_CONNECTING_COUNT = 32;
+  static final int MAX_WARM_UP_CONNECTING_COUNT = String.valueOf(System.getenv("VARIANT")).contains("surplus") ? 1 << 30 : 32;
 
   private record DelayedRequest(long dueAtUs, MerchantOperation operation, Cause cause) {}
 
