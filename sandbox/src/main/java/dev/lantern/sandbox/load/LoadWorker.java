@@ -33,6 +33,13 @@ final class LoadWorker implements Request.Listener {
   /** Bounds a tick that has fallen behind, so that the loop still reads responses. */
   private static final int MAX_ARRIVALS_PER_TICK = 2_000;
 
+  /**
+   * The warm-up skips arrivals while this many connections are being opened. Cold JVMs take 10 ms
+   * for a handshake, and each late one makes its merchant open another, so an open-loop warm-up
+   * left a backlog that lasted into the measured time (journal/cold-start-backlog.md).
+   */
+  static final int MAX_WARM_UP_CONNECTING_COUNT = 32;
+
   private record DelayedRequest(long dueAtUs, MerchantOperation operation, Cause cause) {}
 
   private final RunContext run;
@@ -147,6 +154,10 @@ final class LoadWorker implements Request.Listener {
   private void submitPayments(ArrivalProcess arrivals, long nowUs) {
     for (int count = 0; count < MAX_ARRIVALS_PER_TICK && arrivals.isDue(nowUs); count++) {
       long dueAtUs = arrivals.takeDueTimeUs();
+      boolean isWarmUp = dueAtUs - startUs < profile.warmUpSeconds * MICROS_PER_SECOND;
+      if (isWarmUp && routes.getConnectingCount() >= MAX_WARM_UP_CONNECTING_COUNT) {
+        continue;
+      }
       MerchantOperation payment = createArrival(dueAtUs);
       if (payment == null) {
         continue;

@@ -58,6 +58,10 @@ final class MerchantPools implements Http1Connection.Owner {
     return establishedCount;
   }
 
+  int getConnectingCount() {
+    return connectingCount;
+  }
+
   void send(Request request) {
     if (getPool(request).poll() instanceof Http1Connection connection) {
       idleStates.remove(connection);

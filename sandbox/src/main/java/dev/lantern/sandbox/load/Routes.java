@@ -66,6 +66,11 @@ final class Routes {
     return isPooled ? merchantPools.getConnectionCount() : multiplexedPool.getConnectionCount();
   }
 
+  /** Returns the number of requests of pooled clients that wait for their new connection. */
+  int getConnectingCount() {
+    return merchantPools.getConnectingCount();
+  }
+
   void finishTick(long nowUs) {
     merchantPools.cancelRequests(nowUs - Request.TIMEOUT_US, "Request timeout");
     if (idleTimeoutUs > 0) {
