@@ -71,7 +71,7 @@ A quarter of the seeds used the `spread` layout. Every kind runs the commit rule
 
 | Seeds | Cause | Result |
 | --- | --- | --- |
-| `cold` 1046000258 | **A duplicate settled at a single-message host.** Its payment's inquiry waited behind a backlog, and the list approved the first copy 18 s before the cutoff. The second copy was never voided, and was refunded after the next close | **Open.** `InDoubtScan` leaves further copies to the reconciliation, which apparently made no pass after the approval. Untried: report every copy with the approval, as an inquiry does |
+| `cold` 1046000258 | **A duplicate settled at a single-message host.** Its payment's inquiry waited behind a backlog, and the list approved the first copy 18 s before the cutoff. The second copy was never voided, and was refunded after the next close | [Fixed](bugs/bug-1.1-stray-settles-at-a-host.md#a-copy-that-was-undecided-during-the-pass), with `UndecidedDuplicateTest`. The close's only pass preceded the approval, and the next waited for the whole backlog |
 | `erasure` 43000484 | **A leader halted.** The timer of a refund from before a restore read its payment from a missing segment | Fixed, with a case in `PreGapRefundTest`. A temporary trace of every record read outside a guard, one in eight, found one more timer: that of postponed adoptions. It is fixed too, without a test of its own |
 | `stale` 43000339, 1043000787 and 45000635, `erasure` 46000051 | Every log replica lost its disk, or returned to an old one, within seconds of a skip. The stores then never complete their history, and payments stop although the other site has everything | **Open,** and a [known issue](../docs/known-issues.md). The diagnosis is from the traces' faults and final reports |
 | 12 `stale` seeds with `spread` | The schedule restarted one site's witness as the other site failed. A restarted witness must read both others, so payments stop, as documented | The schedule now starts that witness 2 s earlier, and `bin/test` runs 20 such seeds |

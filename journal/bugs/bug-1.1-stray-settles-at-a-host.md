@@ -31,6 +31,20 @@ The first decision still wins, and a further copy is a stray. An operation from 
 The list is read at 20,000 lines a second, from 5 to 10 minutes back. After the duty has moved, that is from the start of the batch, until the scan for duplicates has made two passes.
 A list that takes longer than the sale's 8 minutes, or than the close allows, does not save it. That was not run.
 
+## A copy that was undecided during the pass
+
+In `cold` 1046000258 on 4a65a830, the close read the list 31 s before the cutoff, and found both copies of a sale undecided. That pass suspended `StraySweep`.
+`InDoubtScan` approved the first copy 13 s later. The next pass waited for the last open operation, and the backlog of inquiries outlasted the cutoff, so the second copy settled.
+
+| Option | Result |
+| --- | --- |
+| The scan reports every copy with its approval | Not built. It misses a decision by a late response, a copy before the scan's first cursor, and one that is listed after the scan |
+| The sweep continues while operations are open | Not built. It reads the whole list every 2 s, and a long list delays each void |
+| `UndecidedLines` keeps the pass's undecided sales and refunds, and asks the shards about them every 500 ms | Chosen. It reads no list, does not depend on what decides the operation, and proposes only the commands of a pass, so replicas of 0.3.0 apply them |
+
+Every case of `UndecidedDuplicateTest` fails without the fix. With the fix added to 4a65a830, the seed voids that copy and passes. It ran only in the simulator, and the cost of the checks for a large backlog was not measured.
+Copies still settle if their operation is undecided at the cutoff, or is decided too late for a void.
+
 ## The first seconds of a clock error
 
 A leader whose wall clock steps forward by over 3 s dates a host's requests without that step for up to 6 s, until it has a reading of the host's clock.

@@ -83,7 +83,11 @@ final class DuplicateScan {
         page -> {
           if (page.getStatus() == Status.OK) {
             Reconciliation.voidListedStrays(
-                session, progress, findRepeatedLines(page), () -> finishPage(progress, page));
+                session,
+                progress,
+                findRepeatedLines(page),
+                _ -> {},
+                () -> finishPage(progress, page));
           } else {
             endPass();
           }

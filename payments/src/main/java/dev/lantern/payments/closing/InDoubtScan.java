@@ -97,7 +97,9 @@ final class InDoubtScan {
     }
   }
 
-  /** Matches only the first of several copies. The others become strays. */
+  /**
+   * Matches only the first of several copies. The others become strays: see {@link UndecidedLines}.
+   */
   private boolean removeExpectedLine(AcquirerTransaction line) {
     return line.getTransactionId() != 0
         && expectedLines.remove(

@@ -41,6 +41,7 @@ final class ListPasses {
   private final CutoffSchedule schedule;
   private final CloseDeadlines deadlines;
   private final StraySweep sweep;
+  private final UndecidedLines undecidedLines;
   private final Consumer<List<BatchTotal>> onListedTotals;
   private ListState listState;
   private PassState passState = PassState.IDLE;
@@ -59,6 +60,7 @@ final class ListPasses {
     this.schedule = new CutoffSchedule(session.getProfile());
     this.deadlines = deadlines;
     this.sweep = sweep;
+    this.undecidedLines = new UndecidedLines(session);
     this.onListedTotals = onListedTotals;
     this.listState = schedule.hasList() ? ListState.UNREAD : ListState.NO_LIST;
     this.nextOverduePassNanos = session.getNowNanos();
@@ -171,6 +173,7 @@ final class ListPasses {
             ? Reconciliation.Method.EVERY_LINE
             : Reconciliation.Method.DIGESTS,
         voidsAllStrays,
+        undecidedLines::addLine,
         result -> {
           if (isOverduePass) {
             nextOverduePassNanos = session.getNowNanos() + OVERDUE_PASS_PERIOD_NANOS;

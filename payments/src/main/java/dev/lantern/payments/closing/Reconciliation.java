@@ -56,10 +56,15 @@ public final class Reconciliation {
   private final RunningTotals totals = new RunningTotals();
   private final List<AcquirerTransaction> uncheckedLines = new ArrayList<>();
   private final boolean skipsQueuedReferences;
+  private final Consumer<AcquirerTransaction> onUndecidedLine;
   private long strayCount;
 
   private Reconciliation(
-      AcquirerSession session, BatchProgress batch, boolean skipsQueuedReferences) {
+      AcquirerSession session,
+      BatchProgress batch,
+      boolean skipsQueuedReferences,
+      Consumer<AcquirerTransaction> onUndecidedLine) {
+    this.onUndecidedLine = onUndecidedLine;
     this.skipsQueuedReferences = skipsQueuedReferences;
     this.session = session;
     this.shards = new ShardRequests(session);
@@ -95,15 +100,17 @@ public final class Reconciliation {
    *
    * @param isLastResort whether to void a stray by id although a void of its reference is queued.
    *     While those voids make progress, that would only double the backlog.
+   * @param onUndecidedLine receives each line whose operation has no outcome yet
    */
   static void voidStrays(
       AcquirerSession session,
       BatchProgress batch,
       Method method,
       boolean isLastResort,
+      Consumer<AcquirerTransaction> onUndecidedLine,
       Consumer<Result> onResult) {
     boolean skipsQueuedReferences = canSkipQueuedReferences(session) && !isLastResort;
-    Reconciliation run = new Reconciliation(session, batch, skipsQueuedReferences);
+    Reconciliation run = new Reconciliation(session, batch, skipsQueuedReferences, onUndecidedLine);
     Runnable reportResult = () -> onResult.accept(new Result(run.strayCount, run.totals.toList()));
     run.readList(
         line -> run.addLine(line, method),
@@ -120,7 +127,7 @@ public final class Reconciliation {
         .readPages(
             (page, onHandled) -> {
               if (!isCanceled.getAsBoolean()) {
-                voidListedStrays(session, batch, page, onHandled);
+                voidListedStrays(session, batch, page, _ -> {}, onHandled);
               }
             },
             () -> {});
@@ -131,8 +138,10 @@ public final class Reconciliation {
       AcquirerSession session,
       BatchProgress batch,
       List<AcquirerTransaction> lines,
+      Consumer<AcquirerTransaction> onUndecidedLine,
       Runnable onCommitted) {
-    Reconciliation run = new Reconciliation(session, batch, canSkipQueuedReferences(session));
+    Reconciliation run =
+        new Reconciliation(session, batch, canSkipQueuedReferences(session), onUndecidedLine);
     run.uncheckedLines.addAll(lines);
     run.checkLines(onCommitted);
   }
@@ -201,6 +210,8 @@ public final class Reconciliation {
             strayCount += verdict == Verdict.LATER_STRAY || isHold ? 0 : 1;
           } else if (VerdictRules.isUnrecorded(verdict)) {
             unrecordedLines.add(line);
+          } else if (verdict == Verdict.UNDECIDED) {
+            onUndecidedLine.accept(line);
           }
         },
         () ->

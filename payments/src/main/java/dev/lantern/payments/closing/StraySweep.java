@@ -77,7 +77,12 @@ final class StraySweep {
     }
     boolean isLastResort = clock.getNowMs() >= cutoffMs - schedule.getSubmissionTimeMs();
     Reconciliation.voidStrays(
-        session, progress, Reconciliation.Method.DIGESTS, isLastResort, _ -> scheduleCheck());
+        session,
+        progress,
+        Reconciliation.Method.DIGESTS,
+        isLastResort,
+        _ -> {},
+        _ -> scheduleCheck());
   }
 
   /** A normal close reconciles in the first half of the margin, and gets no concurrent pass. */
