@@ -20,7 +20,7 @@ Six scripts about rebuilds, adoptions and captures in doubt ran again on 4a65a83
 
 ## Adapted copies
 
-The model that ran the scripts wrote these, and nobody else has read them. The originals are unchanged.
+The model that ran the scripts wrote these, and [another read them](review-changed-tests.md#the-reviewers-changes-and-the-adapted-scripts). The originals are unchanged.
 
 | Script | The original | The copy requires |
 | --- | --- | --- |

@@ -227,5 +227,29 @@ A model that wrote none of these changes read their differences, up to b28fa077,
 | The audit's `gap-keeps-approvals` | Looser in one case that docs/backup.md documents: a key whose authorization was canceled in the gap may pay again. Stricter otherwise: the excuse now covers only that id |
 | The audit's 30 s limit, and `capture` records in its contract check | Stricter |
 
-The reviewer itself changed three things, and nobody else has read them. `StaleSchedule` [starts a returning witness first](fault-campaigns.md#release-040), with the `spread` layout only.
+The reviewer itself changed three things, which the next section judges. `StaleSchedule` [starts a returning witness first](fault-campaigns.md#release-040), with the `spread` layout only.
 The model's acquirers that reverse by reference now ask for the card. `CiphertextChecker` is new, and two planted bugs test it.
+
+## The reviewer's changes and the adapted scripts
+
+A model that wrote none of these read their differences, and ran none of them.
+
+| Change | Verdict |
+| --- | --- |
+| `StaleSchedule.restartWitness` | As strict in the default layout, where no site has a witness, so it does nothing and draws nothing. **An easier workload with `spread`,** justified by R6 and a known issue. No stale schedule now checks safety when that witness returns only as the other site fails |
+| `CiphertextChecker` | Stricter: replays ignored any missing ciphertext. **784e355e loosened it:** the age counts from the product's own `created_at_ms` if that precedes the submission, without a bound. A record that is backdated and erased early by the same time passes |
+| `ModelProfiles` uses `REFERENCE_AND_CARD` | The same draws and invariants, and a void must now carry the card. **Narrower in one point:** these profiles never have plain `REFERENCE`. `VoidSender` differs only in attaching the card, and the contracts A, B, C and F still cover that key |
+| `MoneyChecker` leaves out an adjustment with a source | Stricter. Such a posting used to explain its own change of the balance. The balance must now match the acquirer's records without it |
+| `BacklogBackupTest`, `ColdSchedule`, `StaleRebuildTest` | The verdicts above hold. `StaleRebuildTest`'s ending starts site b's stopped stores, so its new cases show that the site has every approval, and not that the first store to join has |
+| The audit's `gap-keeps-approvals`, 30 s limit and `capture` records | The verdicts above hold |
+| The audit's accounts and lists | As strict. Fees and payouts come from the acquirers' records and the bank's files. Nothing checks the payout rows of the list of balance transactions, which earlier runs did not have |
+| The audit's `cutoffs` and `restore` | As strict: the refusals last longer, and the restore waits for its close. `upgrade` **left the default scenarios,** and must be named |
+
+| Adapted script | Verdict |
+| --- | --- |
+| `stored-card-not-deletable` | **A changed expectation.** It requires 400, where any failure passed, and that each card paid before. The original's case, detaching a card without a customer, still leaves a card that pays |
+| `deferred-refund-wrong-object-id` | **Looser about the id,** which was the original's subject: `object_id` may differ, as docs/backup.md says. Stricter about money: all 8 refunds are paid, and no exception is open |
+| `iso-response-matched-to-other-payment` | As strict. Only the fault's message types were extended |
+| `adopt-survivors-stuck-on-tail` | Stricter in each branch, by counting approvals. **The branch that ran makes no adoption,** so its pass says nothing about the original fault |
+| `acquirer-addition-rollback-outage` | A stricter verdict with **a looser precondition:** the new acquirer needs no approval. It had none, so the pass shows that the state is avoided, and not that its rollback works |
+| `refund-races-acquirer-retirement` | **Looser:** a run that finds no window now passes, where it was invalid. A window under 60 ms can be missed. The original verdict is unchanged, and the new one requires each accepted refund to be paid once |
