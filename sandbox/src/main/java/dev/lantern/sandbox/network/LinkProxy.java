@@ -38,12 +38,15 @@ final class LinkProxy implements AutoCloseable {
   private static final Duration MAX_ACQUIRER_POLL_PERIOD = Duration.ofMillis(2);
 
   private static final int ACCEPT_BACKLOG = 4096;
+  private static final int MAX_STARTING_LINKS_PER_LOOP = 16;
+  private static final int MAX_WAITING_LINK_COUNT = 2048;
 
   private final NetworkConfiguration configuration;
   private final LinkConditions conditions;
   private final EventLoopGroup linkLoops;
   private final EventLoopGroup merchantLoops;
   private final EventLoopGroup acquirerLoop;
+  private final AcceptQueue linkAcceptQueue;
 
   /** A busy relay loop accepts 16 connections an iteration, and lets the accept queue overflow. */
   private final EventLoopGroup acceptorLoop = createLoops("acceptor", 1, Duration.ZERO);
@@ -58,6 +61,8 @@ final class LinkProxy implements AutoCloseable {
     this.merchantLoops =
         createLoops("merchant-link", Math.ceilDiv(threadCount, 2), MAX_POLL_PERIOD);
     this.acquirerLoop = createLoops("acquirer-link", 1, MAX_ACQUIRER_POLL_PERIOD);
+    this.linkAcceptQueue =
+        new AcceptQueue(threadCount * MAX_STARTING_LINKS_PER_LOOP, MAX_WAITING_LINK_COUNT);
   }
 
   /** Listens on every route. */
@@ -116,8 +121,12 @@ final class LinkProxy implements AutoCloseable {
   }
 
   private void listen(Endpoint endpoint, EventLoopGroup loops, Consumer<Channel> onAccepted) {
+    ServerBootstrap bootstrap = new ServerBootstrap();
+    if (loops.equals(linkLoops)) {
+      bootstrap.handler(linkAcceptQueue);
+    }
     ChannelFuture binding =
-        new ServerBootstrap()
+        bootstrap
             .group(acceptorLoop, loops)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
