@@ -13,13 +13,13 @@ import java.util.Objects;
  * @param stolenTicks in which a virtual processor was runnable but its hypervisor ran something
  *     else
  */
-record HostCpuTimes(long totalTicks, long idleTicks, long stolenTicks) {
+public record HostCpuTimes(long totalTicks, long idleTicks, long stolenTicks) {
   // Columns of the first line of /proc/stat, after its label.
   private static final int IDLE_INDEX = 3;
   private static final int IO_WAIT_INDEX = 4;
   private static final int STEAL_INDEX = 7;
 
-  static HostCpuTimes read() throws IOException {
+  public static HostCpuTimes read() throws IOException {
     try (BufferedReader reader = Files.newBufferedReader(Path.of("/proc/stat"))) {
       long[] ticks =
           Arrays.stream(Objects.requireNonNull(reader.readLine()).split(" +"))
@@ -32,7 +32,7 @@ record HostCpuTimes(long totalTicks, long idleTicks, long stolenTicks) {
     }
   }
 
-  double getStolenPercentSince(HostCpuTimes earlier) {
+  public double getStolenPercentSince(HostCpuTimes earlier) {
     return LoadReport.computePercent(
         stolenTicks - earlier.stolenTicks, totalTicks - earlier.totalTicks);
   }
