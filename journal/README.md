@@ -17,9 +17,10 @@ Each file records one decision: the problem, the options with their numbers, and
 - [An idle cluster, and its start](idle-cost.md)
 - [Authorize, then capture](authorize-then-capture.md)
 - [Backup and restore](backup.md)
-- [Changes that wait for the archive](archive-barrier.md)
 - [Batching in the replicas](replica-batching.md)
 - [Captures and refunds that wait for their acquirer](deferred-operations.md)
+- [Changes that wait for the archive](archive-barrier.md)
+- [Changing a merchant's id at an acquirer](merchant-id-changes.md)
 - [Closing a batch under a backlog of authorizations](close-under-a-backlog.md)
 - [Closing a large batch at a distance](closing-at-a-distance.md)
 - [Closing, reading and rebuilding a large ledger beside live payments](settlement-close.md)
@@ -34,7 +35,9 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Customers and saved cards](customers-and-saved-cards.md)
 - [Dialect files, opaque ids and routing rules](acquirer-dialects.md)
 - [Disputes](disputes.md)
+- [Edges in a retry storm](retry-storm.md)
 - [Erasure](erasure.md)
+- [Funds that an acquirer has not paid](unsettled-funds.md)
 - [HAProxy in place of the edge](ingress-alternatives.md)
 - [How to resolve payments in doubt](resolution-policy.md)
 - [Ids of stored cards](stored-card-ids.md)
@@ -50,6 +53,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Parameters without an effect](unsupported-parameters.md)
 - [Paying each balance once](payouts.md)
 - [Peer transport](peer-transport.md)
+- [Pipelined uploads, and reports in ranges](close-in-ranges.md)
 - [Polling periods, rounds and the number of loops](polling-periods.md)
 - [Power loss and packet loss on separate machines](packet-and-power-loss.md)
 - [Publishable keys, the card field and the CVC](browser-access.md)
@@ -75,6 +79,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [The gateway's cost, and pacing](gateway-cost.md)
 - [The gateway's request path](gateway-request-path.md)
 - [The order in which an edge releases a takeover's backlog](release-order.md)
+- [The promises of release 0.4.0](promises-0.4.0.md)
 - [The sandbox and the real-process fault tests](sandbox.md)
 - [The stores' cache misses and rounds](store-cache-misses.md)
 - [The takeover gap at peak](takeover-gap.md)

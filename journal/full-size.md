@@ -17,6 +17,8 @@ The first run left three more, which need the same cluster with half as many gen
 5. What does it cost when the test network's tunnel does not take the edges' 64 cores? That needs edge machines of four cores, with Lantern pinned to two.
 6. On the final code and with a loaded ledger, what does each incident cost, and do the close and `lantern verify` pass?
 
+Questions 1 to 3 are answered by the first run, and 4 to 6 by [the later ones](#the-later-runs), which have the current figures.
+
 ## Method
 
 Model-run with the scripts in `benchmarks/hosts` on af1134b6, before this release's erasure, payouts and cold storage: 89 AMD EPYC virtual machines with 308 cores.
@@ -115,3 +117,109 @@ The whole cluster was held for 48 minutes, and a shrinking part of it for 19 mor
 - Two runs started with 19 and 14 of the 24 generators, because these needed more than 20 s to start. Their figures are not used above.
 - A script waited nine minutes for a machine that was cut off, which wasted 46 core-hours. Downloads now have a timeout.
 - The guess was that the stores would saturate first, as they did with 0.3.0 at a larger MTU.
+
+# The later runs
+
+Five more clusters of the same layout, with 36 to 44 generators and a ledger from `generate_ledger`. The last three had edge machines of four cores, with Lantern pinned to two of them.
+So Lantern had its 64 edge cores, and the tunnel had its own. Some of the kernel's network work also ran on those, which a real edge would not have. Each figure is one run's.
+
+**A mistake affects all but the last cluster.** `prepare` assumed two endpoints for each acquirer, and the relays had added a third. So the two sites called different simulators of
+`b`, `d` and `f`. After a takeover, their payments in doubt were not found and were voided, where they would have been approved late. Either is a failed checkout. The first takeover also met a cold simulator.
+That close raised 49,000 `amount_mismatch` exceptions and never ended, and `lantern verify` could not be run.
+
+## The retry storm
+
+| Edges' code | Edge machines | Certificate | Failed checkouts, s | Handshakes a second, all edges | What limited it |
+| --- | --- | --- | --- | --- | --- |
+| 19635953 | 2 cores | RSA | 15.1, with 33 of 36 generators | About 1,700 | Handshake threads closed evicted connections, and lost their core to the compiler. Calls in doubt held 38,000 connections |
+| 19635953 | 2 cores | ECDSA | 10.7, in a storm of 20 s | About 2,000 | The same, so not cryptography. Half of the edges also sent their merchants away |
+| [b65ce433](retry-storm.md) | 2 cores | RSA | 7.7 | About 2,300 | The tunnel and stolen time took 75% of the edges' cores. New merchants alone need 3,000 handshakes a second |
+| b65ce433 | 4 cores | RSA | 5.8 | About 29,000 | One handshake thread; then the gateways |
+| 5c6cfbde | 4 cores | RSA | 8.3 | 19,000 | Handshakes for 10 s, then the gateways: 3.0 s were refusals |
+| 5c6cfbde | 4 cores | ECDSA | 4.6, the cluster's third takeover | 32,000 | The gateways: 1.5 s were refusals |
+| 5ea87f5b, the last cluster | 4 cores | RSA | **3.2** | 27,000 | Handshakes, for 4 s. Nothing was refused |
+
+The first four figures are medians of the generators' own reports. Their handshake rates are one edge's or one generator's, scaled. The clusters' hosts differed, and stole 1 to 30% of the gateways' time,
+so the rows with four cores do not rank their builds. The guess that a cold standby explained the first run's 15.7 s was wrong.
+
+**What stands in the way of 1.1 s.** The payments in doubt cost 1.0 s. The 2 s without a leader then need about 290,000 new connections, which take 9 to 15 s at these rates, and a first request looks like a retry
+until its handshake has ended. Where the hosts stole 15% or more of the gateways' time, 144,000 requests a second then exceeded what they carry, so the edges refused the heaviest merchants, first requests included. Untried: telling retries from first requests at the edges.
+
+## Incidents at 5c6cfbde
+
+The ledger had 200 million payments. Without a fault the added p50 was 157 to 214 ms, and p99 283 to 504 ms. Figures are by `Server-Timing`.
+
+| Incident | Failed checkouts, s | By cause, s | Added p99 from the third second | First run | Target |
+| --- | --- | --- | --- | --- | --- |
+| Stale standby, absent for 90 s | **13.0** | 6.3 late, 6.1 refused, 0.6 in doubt | 23 s | Not run | 1.1 |
+| Site lost, with 108,000 retries/s, RSA | **8.3** | 3.0 refused, 2.7 unanswered, 1.5 late, 1.0 pending | 8.7 s | 29.3 | 1.1 |
+| The same, ECDSA | **4.6** | 1.6 late, 1.5 refused, 1.0 pending, 0.5 unanswered | 5.2 s | | 1.1 |
+| Site lost | **1.78** | 1.66 late, 0.12 voided | 947 ms | 1.26 | 1.1 |
+| Slow site | **1.107** | 0.62 late, 0.48 voided | 1.9 s; 342 ms from the fifth | 1.91 | 1.1 |
+| Slow acquirers | **0.24** | Late, which `Server-Timing` overcounts | 639 ms | 0.88 | 0.1 |
+| Standby lost | 0.04 | Late | 472 ms | | 0.1 |
+| One merchant adds 109,000/s, of which 69% were served | 0.004 | | 714 ms | 12.4 | 0.1 |
+| Third location lost | 0 | | 443 ms | 0.016 | 1.1 |
+| Slow gateway, edge, leader, follower | 0, 0.001, 0, 0 | | 346, 315, 283, 337 ms | 0.001 | 0.1 |
+
+Four of the heavy merchant's 44 generators left no history, so its rate counts the other 40. Only the RSA storm was a first incident.
+
+## Where the time goes at 5c6cfbde
+
+Seconds after the cut, as half / 90% / last. The cut's time is known to about 0.4 s.
+
+| Phase | Site lost | With retries, RSA | With retries, ECDSA | Stale standby | Slow site | Limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| Revocation | 1.5 | 1.5 | 1.5 | 1.6 | 1.5 | Detection + 0.9 |
+| Gateways have the lease (6) | 2.1/2.1/2.1 | 2.0/2.0/2.0 | 1.8/1.8/1.8 | 1.9/1.9/1.9 | 3.0/3.0/3.0 | 1.5, the lease |
+| Shards have leaders (13) | 2.2/2.3/2.3 | 2.2/2.3/2.3 | 1.9/2.0/2.0 | **7.8/10.4/14.5** | 3.0/3.0/3.0 | 1.6 |
+| An edge holds under 100 requests for good (32) | 4.3/4.7/4.9 | **26/31/31** | **27/28/29** | **23/23/24** | 4.5/4.9/5.5 | 2.6 |
+
+Percent of each role's cores. An edge's two pinned cores are 50.
+
+| Period | Role | Lantern | Network | Disk | Stolen | Idle, waiting for |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steady | Edges | 13 | 17 | 0 | 17 | 52, responses |
+| | Active gateways | 23 | 29 | 0 | 13 | 35, commits and acquirers |
+| | Active stores | 23 | 17 | 1 | 16 | 42, the other locations |
+| RSA storm, 1 to 6 s | Edges | 32 | 31 | 0 | 14 | 22, on the unpinned cores |
+| | Generators | 81 with their network | | 0 | 12 | **8** |
+| RSA storm, 6 to 25 s | New gateways | 38 | 27 | 0 | 19 | **16,** with two loops on four cores |
+| | New stores | 35 | 13 | 1 | 7 | 44, the gateways |
+| Stale standby, 1 to 6 s | New stores | 22 | 10 | 0 | 17 | 50, deltas |
+| | Log replicas | 7 | 12 | 0 | 27 | 53 |
+
+**Why the stale standby's shards were late.** Its deltas had up to 38 MB a shard, against 6.5 MB with 40,000 merchants at 12,000/s, and a store of each replica downloads one. That is about 900 MB from two log replicas,
+whose hosts stole 27 to 42% of the time. A delta of only 378 entries had 4.4 MB. What fills them was not examined; the changed accounts of 400,000 merchants and the queued captures are candidates. The witnesses also replaced three
+appointed leaders for lack of progress after 1.4 s, and the log replicas had been leaving and joining in-sync sets during the absence. The backlog of those seconds then overloaded the site for 15 s more.
+
+## The limit at 5c6cfbde
+
+With ECDSA, a ramp of 1,800/s each second from new pools reached 106,000/s and held it for 28 s, with 399 failed checkouts of 5.7 million, an added p50 of 242 ms and a p99 of 740 ms. A ramp of 6,100/s each second failed 4% at 123,000/s and 22% at 144,000/s,
+by refusals. **The gateways break first:** their two loops were 80% busy, their credits fell to about 40, and the tunnel and stolen time took 43% of their machines. The stores' loops were 70% busy. Above 170,000/s the generators fell behind too.
+
+That cluster's close had 40 million payments. The three acquirers with one simulator each settled within 47, 83 and 118 s, the largest with about 10 million lines. Nothing checked those batches independently.
+
+## The last cluster, 5ea87f5b
+
+It had the corrected script, the final product code, a ledger of 40 million payments, and an RSA certificate. Its hosts stole 5 to 8% of the gateways' and stores' time, and 14% of the edges'. Each site was cut off and then lost power.
+Without a fault the added p50 was 153 and 166 ms, and p99 341 and 306 ms.
+
+| Incident | Failed checkouts, s | By cause, s | Lease; leaders; edges have released (half / 90% / last), s |
+| --- | --- | --- | --- |
+| Site lost with 108,000 retries/s, the first takeover | **3.2** | 1.6 late, 1.0 pending, 0.6 unanswered | 2.6; 2.8; 6.7/8.0/8.8 |
+| Site lost, the second takeover | **1.14** | 0.62 late, 0.50 pending, 0.02 voided | 2.0; 2.2; 3.9/4.2/4.4 |
+
+The first cut took effect about 0.7 s after the storm began, which its times include, and which let the pools grow a little beforehand. From its fifth second the added p99 was 593 ms.
+In the storm's first 6 s the edges' pinned cores were about two thirds busy with Lantern, the generators were 13% idle and the gateways 37%.
+
+`lantern settlement close` began a minute after the second takeover, and ended after 178 s without an exception. Three acquirers had settled within 27 s, and the others waited for their inquiry limits.
+`lantern verify` passed the ten checks that the run exercised, on 4,318,257 settled approvals. The longest outage was 4 s, and the longest pending time 253 s.
+
+## Cost and further mistakes
+
+The five clusters used 542 core-hours.
+
+- The script's mistake was visible in `lantern.yaml` from the first of them, and `rehearse` has one simulator machine, so it could not show it. It cost a fifth cluster.
+- One run started without load, because 44 generators could not download the merchants in time. `fetch_merchants` is now a step.
+- A typing error fired the minor incidents before their load. They were repeated.
