@@ -149,3 +149,46 @@ Later runs, with `--check responses`:
 | 5a48d21c | 120,000/s multiplexed | Collapsed: p50 of 15 s, and 2.8 million errors | 8.5% |
 
 [The collapses at 24,000/s](cold-start-backlog.md) came from the generator's warm-up.
+
+## Three versions alternately
+
+[Before and after](before-and-after.md) has the command and the findings. The first version is 3089971d and the final one 5c6cfbde. The runs are in order, and no response was invalid.
+Each `kill-active` exited with 1: its 4,500 to 5,600 unanswered checkouts were still in doubt at the drain timeout.
+
+| Machine | Incident | Version | Failed checkouts, s | Voided, late, unanswered, generator | p50 / p99 / p99 from the fifth second | Stolen | Before: p50 / p99, cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | `kill-active` | Final | 0.988 | 296, 6,235, 4,540, 775 | 125 / 2,933 / 726 | 2.32% | 140 / 151, 10.9 |
+| 2 | `kill-active` | Baseline | 1.120 | 323, 6,571, 5,641, 902 | 196 / 3,186 / 951 | 3.60% | 215 / 310, 13.1 |
+| 2 | `kill-active` | First | 0.905 | 377, 5,165, 5,308, 0 | 116 / 1,722 / 397 | 0.31% | 143 / 162, 10.0 |
+| 2 | `kill-active` | Baseline | 0.900 | 179, 5,149, 5,463, 0 | 109 / 1,658 / 176 | 0.12% | 168 / 184, 14.1 |
+| 2 | `kill-active` | First | 0.890 | 337, 4,921, 5,420, 0 | 112 / 1,320 / 122 | 0.06% | 138 / 146, 9.5 |
+| 2 | `kill-active` | Final | 0.887 | 268, 5,875, 4,498, 0 | 111 / 910 / 123 | 0.04% | 138 / 146, 9.9 |
+| 2 | `kill-active` | First | 0.903 | 400, 4,910, 5,517, 0 | 111 / 792 / 121 | 0.02% | 138 / 145, 9.3 |
+| 2 | `kill-active` | Final | 0.913 | 317, 5,850, 4,785, 0 | 110 / 550 / 121 | 0.01% | 137 / 145, 9.0 |
+| 2 | `kill-active` | Baseline | 0.897 | 211, 5,339, 5,211, 0 | 109 / 1,388 / 161 | 0.05% | 166 / 182, 15.0 |
+| 2 | `slow-leader` | Final | 0 | | 137 / 145 / 145 | 0.03% | 138 / 147, 9.9 |
+| 2 | `slow-leader` | Baseline | 0 | | 186 / 533 / 528 | 0.05% | 167 / 184, 15.2 |
+| 2 | `slow-leader` | First | 0 | | 137 / 144 / 144 | 0.04% | 138 / 146, 9.1 |
+| 2 | `slow-leader` | Baseline | 0 | | 187 / 514 / 524 | 0.07% | 165 / 176, 15.3 |
+| 3 | `slow-site` | First | 0.001 | 0, 1, 0, 0 | 110 / 399 / 119 | 0.19% | 139 / 148, 9.7 |
+| 3 | `slow-site` | Final | 0.153 | 1,775, 53, 0, 0 | 110 / 1,068 / 125 | 0.08% | 138 / 147, 9.9 |
+| 3 | `slow-site` | Baseline | 0 | | 434 / 800 / 795 | 0.03% | 163 / 174, 15.2 |
+| 3 | `slow-leader` | First | 0 | | 137 / 144 / 143 | 0.02% | 137 / 145, 9.1 |
+| 3 | `slow-leader` | Final | 0 | | 137 / 145 / 144 | 0.04% | 138 / 146, 9.7 |
+| 3 | `slow-leader` | Baseline | 0 | | 183 / 486 / 488 | 0.05% | 163 / 175, 15.4 |
+| 3 | `slow-leader` | First | 0 | | 136 / 143 / 143 | 0.02% | 137 / 145, 8.9 |
+| 3 | `slow-leader` | Final | 0 | | 137 / 145 / 144 | 0.04% | 138 / 147, 9.6 |
+| 3 | `slow-site` | Final | 0.011 | 13, 111, 0, 0 | 113 / 808 / 143 | 0.13% | 140 / 152, 9.9 |
+| 3 | `slow-site` | Baseline | 0 | | 438 / 814 / 807 | 0.07% | 173 / 193, 14.7 |
+| 3 | `slow-site` | First | 0.003 | 0, 33, 0, 0 | 111 / 1,317 / 119 | 0.04% | 138 / 146, 9.4 |
+
+Machine 1 ran with `--duration 15 --drain-timeout 6`. In each of its runs, 27,000 to 70,000 checkouts failed before the fault, so they compare nothing.
+
+| Failed checkouts, s; stolen | Baseline | First | Final |
+| --- | --- | --- | --- |
+| `kill-active` | 29.0; 26% | 28.6; 30% | 20.1; 35% |
+| `slow-leader` | 25.2; 6% | 20.0; 11% | 18.2; 30% |
+| `slow-site` | 29.8; 21% | 20.6; 9% | 9.1; 10% |
+
+`WINDOW_SECONDS=15 WARM_UP_SECONDS=6 benchmarks/checkouts 4000 1` ran once on machine 3, with 0.02% stolen. Added p50 and p99 were 136 and 143 ms for one-step payments, 138 and 146 for confirmations,
+and 139 and 147 for saved cards. **Its CPU figures are invalid:** 11, 23 and 141 µs are far below a payment's cost. The subtracted load probably still included compilation after the short warm-up.
