@@ -18,6 +18,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Authorize, then capture](authorize-then-capture.md)
 - [Backup and restore](backup.md)
 - [Batching in the replicas](replica-batching.md)
+- [Before and after 0.4.0](before-and-after.md)
 - [Captures and refunds that wait for their acquirer](deferred-operations.md)
 - [Changes that wait for the archive](archive-barrier.md)
 - [Changing a merchant's id at an acquirer](merchant-id-changes.md)
@@ -114,6 +115,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Review of sealed segments](review-segments.md)
 - [Review of the checkout and settlement changes after 0.3.0](review-checkout-and-settlement.md)
 - [Review of the edge's sessions, the batching and the webhook lookups](review-edge-and-batching.md)
+- [Review of the last fixes of 0.4.0](review-0.4.0-fixes.md)
 - [Review of the merchant path](review-merchant-path.md)
 - [Review of the redesign of history](review-cold-history.md)
 - [Review of the relay](review-relay.md)
