@@ -28,10 +28,10 @@ whose hosts stole more time, and whose ledger could not be verified because of a
 | Full size | A close and `lantern verify` | Met on 4.3 million payments, with two sites' power losses and a retry storm |
 | | What breaks first | The gateways, at about 120,000/s, by refusals |
 | Before and after | Three versions, three runs of each incident | [Partly](before-and-after.md), because a contended host spoiled the first benchmark. **In the three incidents compared, failed checkouts did not fall.** The p99 fell from 183 to 147 ms, and the cores from 15.1 to 9.9 |
-| Promises | An independent check | [Done](promises-0.4.0.md), in both layouts. No double charge, lost approval or wrong payout. **One promise fails;** see below |
+| Promises | An independent check | [Done](promises-0.4.0.md), in both layouts. No double charge, lost approval or wrong payout. **One promise fails;** see below. **The repeat on the final code is invalid:** other tests starved its three clusters, which timed out waiting for their replicas |
 | Regressions | All reproductions | [All 84 ran](reproduction-runs.md), mostly before the last fixes. 77 pass, 6 pass only as adapted copies, and 1.8's fails |
 | | 100,000 new schedules of each kind; 500,000 for the commit rule | **Missed:** [27,322 of nine kinds](fault-campaigns.md), and about 25,000 earlier ones. They had only a shared machine's idle time |
-| Release | Upgrade under load; stored data; the README's commands; the archive's demo | RELEASE_STATE |
+| Release | Upgrade under load; stored data; the README's commands; the archive's demo | Met. The upgrade test passed on 170467a7, and the newcomer ran the demo from a clone and from the archive, on an earlier commit |
 | Commit rule | Power loss; 1% loss at an MTU of 1,500 | [Met once each](packet-and-power-loss.md). The code that selects BBR has not run under loss |
 | | A lost standby adds at most 400 ms; a stalling standby store 35 ms; the cost against one path | **440 ms** with `spread`; **44 ms** in one noisy run; **not compared** |
 | Witnesses | `spread`; replacement and a change of layout under load | Met, once, at 30 payments/s |
@@ -55,7 +55,7 @@ whose hosts stole more time, and whose ledger could not be verified because of a
 | Wrong answers | Those of 0.3.0 | Fixed, except F26, which now has a reference to match by, and 1.2 |
 | Manual | Merged pages; a newcomer | Met: 23 pages, and [a newcomer](new-user-review.md) did every task. It is still about 75,000 words |
 | Code | Leader-only state; the review's renames | **Not done** |
-| CI | 25 minutes | **Missed:** 36 minutes. It fails when the host steals half of the time; `ClusterGate` and the proxy's fix have not met that together |
+| CI | 25 minutes | **Missed:** 36 minutes. It fails when the host steals half of the time; `ClusterGate` and the proxy's fix have not met that together. In the last whole run one test failed, `DiskRecoveryIT`, by a move to a standby that had just restarted |
 
 ## Open bugs and leads, worst first
 
