@@ -55,7 +55,7 @@ whose hosts stole more time, and whose ledger could not be verified because of a
 | Wrong answers | Those of 0.3.0 | Fixed, except F26, which now has a reference to match by, and 1.2 |
 | Manual | Merged pages; a newcomer | Met: 23 pages, and [a newcomer](new-user-review.md) did every task. It is still about 75,000 words |
 | Code | Leader-only state; the review's renames | **Not done** |
-| CI | 25 minutes | **Missed:** 36 minutes. It fails when the host steals half of the time; `ClusterGate` and the proxy's fix have not met that together. In the last whole run one test failed, `DiskRecoveryIT`, by a move to a standby that had just restarted |
+| CI | 25 minutes | **Missed:** 36 minutes. It fails when the host steals half of the time; `ClusterGate` and the proxy's fix have not met that together. In the last whole run one test failed, `DiskRecoveryIT`, by a move to a standby that had just restarted. That rule is fixed, after which only the witness and simulator tests ran in full |
 
 ## Open bugs and leads, worst first
 

@@ -24,6 +24,9 @@ final class SlowNodes {
   /** The longest stall that is to be found, and a margin. A node that is silent longer is down. */
   private static final long MAX_SILENCE_MILLIS = 2_500;
 
+  /** Nodes that start together send their first reports within this time. */
+  private static final long COVERAGE_MARGIN_MILLIS = 1_000;
+
   /** A slow node keeps reporting its stalls while it has no work, so short ejections suffice. */
   private static final OutlierPolicy POLICY =
       new OutlierPolicy(
@@ -78,6 +81,17 @@ final class SlowNodes {
 
   long getStalledMillis(String node) {
     return getHistory(node).getStalledMillis(health.getNowMillis());
+  }
+
+  /**
+   * Returns whether {@code node} stalls far less than {@code slowNode}. A process that has started
+   * since is not: it has missed stalls that all nodes may have shared.
+   */
+  boolean isFarPrompter(String node, String slowNode) {
+    long nowMillis = health.getNowMillis();
+    return PEER_RATIO * getStalledMillis(node) <= getStalledMillis(slowNode)
+        && getHistory(node).getCoveredMillis(nowMillis) + COVERAGE_MARGIN_MILLIS
+            >= getHistory(slowNode).getCoveredMillis(nowMillis);
   }
 
   /** Returns the slow stores and log replicas, sorted by name. */

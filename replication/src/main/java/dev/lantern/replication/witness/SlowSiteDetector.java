@@ -75,7 +75,7 @@ final class SlowSiteDetector {
   private Optional<String> evaluateSites(ClusterView view) {
     Location site = Location.parseLabel(view.getActiveSite());
     return findIrreplaceableNode(view, site, slowNodes::isStalling)
-        .filter(node -> isPrompt(view, site.getOtherSite(), slowNodes.getStalledMillis(node)))
+        .filter(node -> isPrompt(view, site.getOtherSite(), node))
         .map(node ->
             "site %s is slow: %s %s"
                 .formatted(site.getLabel(), node, slowNodes.describeStalls(node)));
@@ -100,12 +100,12 @@ final class SlowSiteDetector {
   }
 
   /** Returns whether {@code standby} can serve at once, on nodes that stall far less. */
-  private boolean isPrompt(ClusterView view, Location standby, long activeStalledMillis) {
+  private boolean isPrompt(ClusterView view, Location standby, String slowNode) {
     Predicate<String> isPrompt =
         node ->
             health.isSteady(node)
                 && !slowNodes.isSlow(node)
-                && SlowNodes.PEER_RATIO * slowNodes.getStalledMillis(node) <= activeStalledMillis;
+                && slowNodes.isFarPrompter(node, slowNode);
     List<String> gateways = health.getLiveGateways(standby);
     long promptCount = gateways.stream().filter(isPrompt).count();
     return promptCount > 0

@@ -46,10 +46,12 @@ final class StallHistory {
   private final Deque<Entry> entries = new ArrayDeque<>();
   private long lastNumber;
   private long reportMillis;
+  private long firstReportMillis = Long.MAX_VALUE;
 
   /** Takes the {@code stalls} of a report, most of which earlier reports have listed too. */
   void recordReport(List<Stall> stalls, long nowMillis) {
     reportMillis = nowMillis;
+    firstReportMillis = Math.min(firstReportMillis, nowMillis);
     for (Stall stall : stalls) {
       if (stall.getNumber() > lastNumber) {
         lastNumber = stall.getNumber();
@@ -65,6 +67,11 @@ final class StallHistory {
     while (!entries.isEmpty() && entries.getFirst().endMillis() <= oldestMillis) {
       entries.removeFirst();
     }
+  }
+
+  /** Returns how much of the last {@link #COMPARISON_MILLIS} this process has reported for. */
+  long getCoveredMillis(long nowMillis) {
+    return Math.min(COMPARISON_MILLIS, nowMillis - Math.min(firstReportMillis, nowMillis));
   }
 
   long getSilenceMillis(long nowMillis) {

@@ -83,6 +83,20 @@ class SlowComponentTest {
   }
 
   @Test
+  void comparesNoRestartedStandbyWithStallsThatItHasMissed() {
+    cluster.runFor(10_000);
+    cluster.killNodes("b-");
+    cluster.throttleNodes("a-", 300, 400, () -> true);
+    cluster.runFor(5_000);
+    cluster.startNodes("b-");
+
+    cluster.runFor(8_000);
+    assertThat(cluster.getView().getEpoch()).isEqualTo(1);
+
+    cluster.waitUntilServing("b", 5_000);
+  }
+
+  @Test
   void keepsTheEpochWhileTheStandbyReachesNoAcquirer() {
     cluster.getGateways("b").forEach(gateway -> gateway.reachableAcquirers = List.of());
     cluster.throttleNodes("a-", 75, 100, () -> true);
