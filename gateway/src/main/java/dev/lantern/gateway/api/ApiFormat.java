@@ -23,6 +23,10 @@ final class ApiFormat {
     return ClusterFormat.hasFormat4(view);
   }
 
+  boolean hasFormat5() {
+    return ClusterFormat.hasFormat5(view);
+  }
+
   /** Returns {@code ObjectDetails.has_charge_list} for the operation that {@code call} creates. */
   boolean hasChargeList(ApiCall call) {
     return call.includesLists() && hasFormat4();

@@ -184,6 +184,11 @@ final class AppliedState implements ShardState {
   }
 
   @Override
+  public boolean hasFormat5() {
+    return formatVersion >= FormatVersions.FORMAT_5;
+  }
+
+  @Override
   public long getNextSequence() {
     return operations.getNextSequence();
   }

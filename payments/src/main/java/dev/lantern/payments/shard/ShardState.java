@@ -40,6 +40,12 @@ public interface ShardState {
    */
   boolean hasFormat4();
 
+  /**
+   * Returns whether the current command has format 5 or later. Otherwise the command must change
+   * the stored state exactly as it does in release 0.4.0.
+   */
+  boolean hasFormat5();
+
   /** Returns a sequence number above that of every operation so far, except tombstones. */
   long getNextSequence();
 

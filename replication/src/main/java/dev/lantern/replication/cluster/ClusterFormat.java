@@ -25,4 +25,9 @@ public final class ClusterFormat {
   public static boolean hasFormat4(ClusterViewOrBuilder view) {
     return view.getFormatVersion() >= FormatVersions.FORMAT_4;
   }
+
+  /** Returns whether every node understands the commands and messages of format 5. */
+  public static boolean hasFormat5(ClusterViewOrBuilder view) {
+    return view.getFormatVersion() >= FormatVersions.FORMAT_5;
+  }
 }

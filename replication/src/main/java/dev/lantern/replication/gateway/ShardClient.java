@@ -87,6 +87,7 @@ public final class ShardClient {
   private long requestCount;
   private boolean isIsolated;
   private boolean hasFormat4;
+  private boolean hasFormat5;
   private boolean isArchiverRunning;
 
   public ShardClient(Scheduler scheduler, Rpc rpc, Topology topology) {
@@ -105,6 +106,7 @@ public final class ShardClient {
   /** Adopts the leaders of {@code view}. A leader counts once it has installed its in-sync set. */
   public void updateView(ClusterView view) {
     hasFormat4 = ClusterFormat.hasFormat4(view);
+    hasFormat5 = ClusterFormat.hasFormat5(view);
     isArchiverRunning = view.getIsArchiverRunning();
     isIsolated = view.getIsolatedGatewaysList().contains(rpc.getLocalAddress().node());
     for (ShardConfiguration configuration : view.getShardsList()) {
@@ -219,6 +221,11 @@ public final class ShardClient {
   /** Returns whether every replica can apply a command of format 4. */
   public boolean hasFormat4() {
     return hasFormat4;
+  }
+
+  /** Returns whether every replica can apply a command of format 5. */
+  public boolean hasFormat5() {
+    return hasFormat5;
   }
 
   boolean isArchiverRunning() {
