@@ -10,12 +10,17 @@ import dev.lantern.store.proto.TableChunk;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -38,12 +43,21 @@ final class ArchivedSegments {
 
   /** Lists the files that {@code archive} has now. */
   ArchivedSegments(ShardArchive archive) throws IOException {
-    this.directory = archive.getDirectory().resolve("segments");
+    this.directory = getDirectory(archive);
     for (Path file : listFiles()) {
       Matcher name = FILE_NAME.matcher(file.getFileName().toString());
       if (name.matches()) {
         revisionsByName.merge(name.group(2), Long.parseLong(name.group(1)), Math::max);
       }
+    }
+  }
+
+  /** Returns when a file of {@code archive}'s segments was last created or deleted. */
+  static Optional<FileTime> findChangeTime(ShardArchive archive) throws IOException {
+    try {
+      return Optional.of(Files.getLastModifiedTime(getDirectory(archive)));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
     }
   }
 
@@ -74,6 +88,33 @@ final class ArchivedSegments {
     return SegmentFormat.matchesSegment(file, segment.getSegment(), Records::appendRetainedBytes);
   }
 
+  /** Returns whether {@code segment} has a file. A restore accepts any erasure revision. */
+  boolean hasSegment(SegmentRevision segment) {
+    return revisionsByName.containsKey(getName(segment));
+  }
+
+  /**
+   * Renames the file of {@code segment} if it is damaged or unreadable, and returns whether it did.
+   * The next snapshot copies the segment again, and only then deletes the renamed file.
+   */
+  boolean quarantineIfDamaged(SegmentRevision segment, LongConsumer onRead) throws IOException {
+    Path path = getPath(segment);
+    try {
+      byte[] file = Files.readAllBytes(path);
+      boolean isIntact = matchesSegment(file, segment);
+      onRead.accept(file.length);
+      if (isIntact) {
+        return false;
+      }
+    } catch (IOException e) {
+      if (Files.notExists(path)) {
+        return false;
+      }
+    }
+    Files.move(path, Path.of(path + ".damaged"), StandardCopyOption.REPLACE_EXISTING);
+    return true;
+  }
+
   /** Copies {@code segment} unless it is here with its revision, and returns the bytes copied. */
   int copyIfOutdated(SegmentRevision segment, Source source) throws IOException {
     String name = getName(segment);
@@ -96,13 +137,13 @@ final class ArchivedSegments {
   /** Returns the verified content of a segment that a snapshot lists. */
   byte[] readSegment(SegmentRevision segment) throws IOException {
     String name = getName(segment);
-    Path path = directory.resolve(formatName(name, revisionsByName.getOrDefault(name, 0L)));
+    Path path = getPath(segment);
     byte[] file = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
     if (!matchesSegment(file, segment)) {
       throw new OperationException(
           path
-              + " is missing or damaged. Delete it, and the next snapshot copies it again; or"
-              + " replace it with the file "
+              + " is missing or damaged. While the cluster runs, 'lantern backup run' copies it"
+              + " again; otherwise replace it with the file "
               + name
               + " of a store or of cold storage");
     }
@@ -119,6 +160,15 @@ final class ArchivedSegments {
         Files.delete(file);
       }
     }
+  }
+
+  private static Path getDirectory(ShardArchive archive) {
+    return archive.getDirectory().resolve("segments");
+  }
+
+  private Path getPath(SegmentRevision segment) {
+    String name = getName(segment);
+    return directory.resolve(formatName(name, revisionsByName.getOrDefault(name, 0L)));
   }
 
   private static String formatName(String name, long revision) {

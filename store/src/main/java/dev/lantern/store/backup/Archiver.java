@@ -53,6 +53,7 @@ public final class Archiver implements AutoCloseable {
   private static final int MAX_SNAPSHOT_ATTEMPTS = 3;
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(10);
+  private static final Duration MIN_VERIFICATION_PAUSE = Duration.ofSeconds(10);
 
   /**
    * How often, and how fast, snapshots are taken.
@@ -136,6 +137,7 @@ public final class Archiver implements AutoCloseable {
 
   /** Returns when the archive can restore everything that was committed before the call. */
   public void archiveOnce() throws IOException, InterruptedException {
+    verifySnapshots(Long.MAX_VALUE);
     catchUpWithLeaders();
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPTS; attempt++) {
       copyEntriesDuringSnapshots();
@@ -185,6 +187,7 @@ public final class Archiver implements AutoCloseable {
           () -> repeatStep("report the archive's age", () -> findAge().ifPresent(reporter)));
     }
     tasks.submit(() -> repeatStep("take snapshots", this::copyDueSnapshots));
+    tasks.submit(() -> repeatStep("verify the archive", () -> {}, this::runVerificationPass));
     try {
       tasks.take().get();
     } catch (ExecutionException e) {
@@ -242,6 +245,19 @@ public final class Archiver implements AutoCloseable {
     if (snapshots.state() == Future.State.FAILED) {
       throw new OperationException("Cannot take a snapshot", snapshots.exceptionNow());
     }
+  }
+
+  private void verifySnapshots(long bytesPerSecond) throws IOException {
+    for (ShardArchiveWriter writer : writers) {
+      writer.verifySnapshot(bytesPerSecond);
+    }
+  }
+
+  /** Returns a pause with which the passes take at most a tenth of the time. */
+  private Duration runVerificationPass() throws IOException {
+    long startNanos = System.nanoTime();
+    verifySnapshots(settings.snapshotBytesPerSecond());
+    return MIN_VERIFICATION_PAUSE.plusNanos(9 * (System.nanoTime() - startNanos));
   }
 
   private boolean areAllShardsRestorable() throws IOException {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -183,6 +184,18 @@ public final class ShardArchive {
                 record.hasSnapshotPosition()
                     || segments.addAll(ArchivedSegments.decodeList(record.getSnapshotChunk()))));
     return segments;
+  }
+
+  /** Reads all of {@code snapshot}, and passes the size of each record to {@code onRead}. */
+  static boolean isSnapshotIntact(Path snapshot, LongConsumer onRead) throws IOException {
+    AtomicBoolean hasLastChunk = new AtomicBoolean();
+    RecordFile.visitRecords(
+        snapshot,
+        record -> {
+          hasLastChunk.set(!record.hasSnapshotPosition() && record.getSnapshotChunk().isEmpty());
+          onRead.accept(record.getSerializedSize());
+        });
+    return hasLastChunk.get();
   }
 
   private LogPosition visitSnapshot(Path file, Visitor visitor) throws IOException {

@@ -70,6 +70,7 @@ final class ShardArchiveWriter implements AutoCloseable {
       "The archive holds entries that the cluster has lost: keep it, and back up to a new directory";
 
   private final ShardArchive archive;
+  private final SnapshotIntegrity integrity;
   private volatile long chain;
   private volatile boolean needsNewJournal;
   private long journalIndex;
@@ -82,6 +83,7 @@ final class ShardArchiveWriter implements AutoCloseable {
   /** Continues after the last intact entry. */
   ShardArchiveWriter(ShardArchive archive) throws IOException {
     this.archive = archive;
+    this.integrity = new SnapshotIntegrity(archive);
     PrivateFiles.restrictDirectory(PrivateFiles.createDirectories(archive.getDirectory()));
     DurableFiles.syncPath(archive.getDirectory().resolve(".."));
     for (ShardArchive.File file : archive.listFiles(false).reversed()) {
@@ -151,7 +153,7 @@ final class ShardArchiveWriter implements AutoCloseable {
 
   /**
    * Records that the archive has caught up with the leader, unless a restore could not reach the
-   * last entry because the current chain has no snapshot.
+   * last entry because the current chain has no complete snapshot.
    */
   void recordSync() throws IOException {
     skipDeletedJournals();
@@ -162,7 +164,7 @@ final class ShardArchiveWriter implements AutoCloseable {
     }
   }
 
-  /** Returns whether a snapshot and unbroken entries lead to the last entry. */
+  /** Returns whether a snapshot, its segments and unbroken entries lead to the last entry. */
   boolean isRestorable() throws IOException {
     return findChainSnapshot().isPresent();
   }
@@ -182,6 +184,14 @@ final class ShardArchiveWriter implements AutoCloseable {
     return Duration.between(time, Instant.now()).abs().compareTo(maxAge) >= 0;
   }
 
+  /** Reads the files of the chain's snapshot, so that a damaged one makes a new snapshot due. */
+  void verifySnapshot(long bytesPerSecond) throws IOException {
+    if (findChainSnapshot().orElse(null) instanceof ShardArchive.File snapshot) {
+      integrity.verifyFiles(
+          snapshot.path(), byteCount -> pauseAfterCopy(byteCount, bytesPerSecond));
+    }
+  }
+
   /** Stores the snapshot in {@code source}, and deletes the files that it makes unnecessary. */
   LogPosition addSnapshot(InputStream source, SnapshotOptions options) throws IOException {
     long snapshotChain = chain;
@@ -196,12 +206,13 @@ final class ShardArchiveWriter implements AutoCloseable {
       do {
         record = readRecord(source);
         file.appendRecord(record);
-        pauseAfterCopy(record.getSerializedSize(), options);
+        pauseAfterCopy(record.getSerializedSize(), options.bytesPerSecond());
       } while (!record.getSnapshotChunk().isEmpty());
     }
     ArchivedSegments segments = new ArchivedSegments(archive);
     for (SegmentRevision segment : ShardArchive.listSegments(partialFile)) {
-      pauseAfterCopy(segments.copyIfOutdated(segment, options.segments()), options);
+      pauseAfterCopy(
+          segments.copyIfOutdated(segment, options.segments()), options.bytesPerSecond());
     }
     DurableFiles.syncPath(archive.getDirectory());
     Files.move(
@@ -209,6 +220,7 @@ final class ShardArchiveWriter implements AutoCloseable {
         archive.getPath(snapshotChain, position.getIndex(), true),
         StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(archive.getDirectory());
+    integrity.clearResults();
     needsNewJournal = true;
     deleteObsoleteFiles(Instant.now().minus(options.maxFileAge()));
     Set<String> names = new HashSet<>();
@@ -230,9 +242,11 @@ final class ShardArchiveWriter implements AutoCloseable {
   }
 
   private Optional<ShardArchive.File> findChainSnapshot() throws IOException {
-    return archive.listFiles(true).reversed().stream()
-        .findFirst()
-        .filter(snapshot -> snapshot.index() >= chain);
+    Optional<ShardArchive.File> snapshot =
+        archive.listFiles(true).reversed().stream().findFirst().filter(it -> it.index() >= chain);
+    return snapshot.isPresent() && integrity.isComplete(snapshot.get().path())
+        ? snapshot
+        : Optional.empty();
   }
 
   /** Starts the chain after the last break in the entries that follow the newest snapshot. */
@@ -382,8 +396,8 @@ final class ShardArchiveWriter implements AutoCloseable {
     return Files.getLastModifiedTime(file.path()).toInstant().isBefore(time);
   }
 
-  private static void pauseAfterCopy(long byteCount, SnapshotOptions options) {
-    LockSupport.parkNanos(byteCount * 1_000_000_000L / options.bytesPerSecond());
+  private static void pauseAfterCopy(long byteCount, long bytesPerSecond) {
+    LockSupport.parkNanos(byteCount * 1_000_000_000L / bytesPerSecond);
   }
 
   private static BackupRecord readRecord(InputStream source) throws IOException {
