@@ -48,6 +48,11 @@ final class SimulatedColdStorage {
     return ByteString.copyFrom(bytes);
   }
 
+  /** Half of the damaged objects cannot be read at all. */
+  private static ByteString damageObject(ByteString file) {
+    return file.size() % 2 == 0 ? MemoryObjects.UNREADABLE : damageFile(file);
+  }
+
   MemoryObjects getObjects(Location site, int shard) {
     return objects
         .computeIfAbsent(site, _ -> new TreeMap<>())
@@ -102,7 +107,7 @@ final class SimulatedColdStorage {
       }
       case DELETED_OBJECT -> target.getObjects().remove(name);
       case CORRUPT_OBJECT ->
-          target.getObjects().computeIfPresent(name, (_, file) -> damageFile(file));
+          target.getObjects().computeIfPresent(name, (_, file) -> damageObject(file));
       case DAMAGED_FILE -> {
         List<ReplicaMachine> stores = listStores(site);
         MemoryDisk disk = stores.get(random.nextInt(stores.size())).getShardDisk(shard);

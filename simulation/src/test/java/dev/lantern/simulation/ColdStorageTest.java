@@ -11,11 +11,13 @@ import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.SegmentCounts;
 import dev.lantern.replication.proto.ShardMessage;
 import dev.lantern.replication.storage.MemoryDisk;
+import dev.lantern.replication.storage.MemoryObjects;
 import dev.lantern.simulation.machine.Machine;
 import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -147,6 +149,62 @@ class ColdStorageTest {
     world.runFor(SECONDS.toNanos(30));
 
     assertThat(objects.keySet()).containsAll(intactObjects.keySet());
+  }
+
+  @Test
+  void replacesTheObjectsThatFailEveryReadWhileTheServiceResponds() {
+    startEvictedCluster();
+    Map<String, ByteString> objects = cold.getObjects(Location.B, SHARD).getObjects();
+    Map<String, ByteString> intactObjects = Map.copyOf(objects);
+    objects.replaceAll((_, _) -> MemoryObjects.UNREADABLE);
+
+    assertThat(waiter.waitUntil(() -> objects.equals(intactObjects), SECONDS.toNanos(300)))
+        .isTrue();
+  }
+
+  @Test
+  void keepsTheFilesOfTheOtherSiteThatItReadDuringAnOutage() {
+    startEvictedCluster();
+    cold.getObjects(Location.A, SHARD).setAvailable(false);
+    merchants.replayAllKeys();
+    waiter.requireCondition("every key is replayed", merchants::isFinished);
+    findMachines(Location.B).forEach(Machine::kill);
+    world.runFor(SECONDS.toNanos(2));
+    List<Long> localByteCounts = listLocalByteCounts(Location.A);
+    assertThat(localByteCounts).anyMatch(byteCount -> byteCount > 0);
+
+    world.runFor(SECONDS.toNanos(30));
+
+    assertThat(listLocalByteCounts(Location.A)).isEqualTo(localByteCounts);
+  }
+
+  @Test
+  void reportsTheEvictedSegmentsAsUnreachableDuringAnOutage() {
+    startEvictedCluster();
+    cold.getObjects(Location.B, SHARD).setAvailable(false);
+    world.runFor(SECONDS.toNanos(15));
+
+    assertThat(listCounts(Location.B))
+        .allMatch(counts -> counts.getUnreachableCount() == counts.getEvictedCount());
+    cold.getObjects(Location.B, SHARD).setAvailable(true);
+    world.runFor(SECONDS.toNanos(3));
+    assertThat(listCounts(Location.B))
+        .allMatch(counts -> counts.getUnreachableCount() == 0 && counts.getMissingCount() == 0);
+  }
+
+  /** In 75 s the scrubs of a site read too few objects to find the deleted one. */
+  @Test
+  void findsADeletedObjectInTheListingAfterAStart() {
+    startCluster(0);
+    runPayments(600);
+    waitUntilEvicted();
+    NavigableMap<String, ByteString> objects = cold.getObjects(Location.B, SHARD).getObjects();
+    assertThat(objects).hasSizeGreaterThan(100);
+    findMachines(Location.B).forEach(Machine::kill);
+    String name = objects.pollFirstEntry().getKey();
+    findMachines(Location.B).forEach(Machine::start);
+
+    assertThat(waiter.waitUntil(() -> objects.containsKey(name), SECONDS.toNanos(75))).isTrue();
   }
 
   @Test
@@ -292,6 +350,10 @@ class ColdStorageTest {
                 .orElse(ReplicaReport.getDefaultInstance())
                 .getSegments())
         .toList();
+  }
+
+  private List<Long> listLocalByteCounts(Location site) {
+    return listCounts(site).stream().map(SegmentCounts::getLocalBytes).toList();
   }
 
   private int countOperations() {

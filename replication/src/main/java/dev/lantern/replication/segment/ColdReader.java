@@ -9,8 +9,11 @@ import dev.lantern.replication.storage.ColdStorage.ReadFailure;
 import dev.lantern.replication.storage.ColdStorage.ReadResult;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -42,11 +45,21 @@ final class ColdReader {
 
   private static final int ADOPTION_PASS_TICKS = 600;
 
+  /** The objects are listed a minute after the start, and then every ten minutes. */
+  private static final int FIRST_LISTING_TICK = 1_200;
+
+  private static final int LISTING_TICKS = 12_000;
+
   private final SegmentInventory inventory;
   private final ColdStorage cold;
   private final SegmentCodec codec;
   private final Scheduler scheduler;
   private final Set<Long> loadingEnds = new HashSet<>();
+  private final ColdReadFailures failures;
+
+  /** The segments whose verified object failed a read, or was absent from a listing. */
+  private final NavigableSet<Long> suspectEnds = new TreeSet<>();
+
   private Runnable arrivalListener = () -> {};
   private long lastAdoptionEnd;
   private int adoptionCount;
@@ -54,6 +67,8 @@ final class ColdReader {
   private long scrubSequence;
   private int urgentScrubCount;
   private boolean isScrubbing;
+  private long lastSuspectEnd;
+  private boolean isCheckingSuspect;
 
   ColdReader(
       SegmentInventory inventory, ColdStorage cold, SegmentCodec codec, Scheduler scheduler) {
@@ -61,6 +76,7 @@ final class ColdReader {
     this.inventory = inventory;
     this.cold = cold;
     this.codec = codec;
+    this.failures = new ColdReadFailures(inventory, cold);
     inventory.setDemandListener(this::loadDemandedSegments);
   }
 
@@ -75,9 +91,33 @@ final class ColdReader {
       adoptionFailureCount = 0;
     }
     adoptObjects();
+    failures.handleTick();
+    if (inventory.getTickCount() % LISTING_TICKS == FIRST_LISTING_TICK
+        && !inventory.getEvictedEnds().isEmpty()) {
+      cold.findUnlistedObjects(inventory.bindToState(this::addSuspects));
+    }
     if (urgentScrubCount > 0 || inventory.getTickCount() % SCRUB_TICKS == 0) {
       scrubNextObject();
     }
+    if (inventory.getTickCount() % RETRY_TICKS == 0) {
+      checkNextSuspect();
+    }
+  }
+
+  /** Returns whether the service fails as a whole, so that no object is known to be a copy. */
+  boolean isServiceDown() {
+    return failures.isServiceDown();
+  }
+
+  /** Returns whether the segment's object is verified, and nothing has put that in doubt. */
+  boolean isObjectTrusted(String name) {
+    return cold.findVerifiedRevision(name).isPresent()
+        && !isServiceDown()
+        && (suspectEnds.isEmpty()
+            || inventory
+                .findSegment(name)
+                .filter(segment -> suspectEnds.contains(segment.getEndSequence()))
+                .isEmpty());
   }
 
   /** Returns the demanded segments that cold storage lacks or delays, oldest demand first. */
@@ -89,20 +129,26 @@ final class ColdReader {
         .toList();
   }
 
-  /** Reads and verifies an object, and withdraws its verification if it is lost. */
+  /** Reads and verifies an object, and withdraws its verification if it is lost or unreadable. */
   void readObject(SealedSegment segment, Consumer<ReadResult> onRead) {
     String name = SegmentFormat.getFileName(segment);
     boolean wasVerified = cold.findVerifiedRevision(name).isPresent();
     cold.readObject(
         name,
         file -> codec.matchesSegment(file, segment),
-        result -> {
+        readResult -> {
           if (inventory.isStopped()) {
             return;
           }
+          ReadResult result = failures.classifyResult(name, readResult);
+          if (wasVerified && result == ReadFailure.UNAVAILABLE) {
+            suspectEnds.add(segment.getEndSequence());
+          } else {
+            suspectEnds.remove(segment.getEndSequence());
+          }
           if (wasVerified && (result == ReadFailure.ABSENT || result == ReadFailure.CORRUPT)) {
             LOG.error(
-                "A cold object is lost, and will be replaced: name={} cause={}", name, result);
+                "A cold object is lost, and will be replaced: name={} cause={}", name, readResult);
             inventory.recordLostObject(segment);
             urgentScrubCount = URGENT_SCRUB_COUNT;
           }
@@ -146,7 +192,7 @@ final class ColdReader {
           segment,
           content.file(),
           file -> {
-            inventory.storeFetchedFile(segment, file, () -> {});
+            inventory.storeFetchedFile(segment, file, true, () -> {});
             arrivalListener.run();
           });
     }
@@ -179,6 +225,34 @@ final class ColdReader {
     adoptionCount--;
     adoptionFailureCount = isAdopted ? 0 : adoptionFailureCount + 1;
     adoptObjects();
+  }
+
+  private void addSuspects(List<String> names) {
+    for (String name : names) {
+      inventory.findSegment(name).map(SealedSegment::getEndSequence).ifPresent(suspectEnds::add);
+    }
+  }
+
+  /** Reads the suspects in turn, and pauses after each one that stays undecided. */
+  private void checkNextSuspect() {
+    while (!isCheckingSuspect && !isServiceDown() && !suspectEnds.isEmpty()) {
+      lastSuspectEnd =
+          Objects.requireNonNullElse(suspectEnds.higher(lastSuspectEnd), suspectEnds.first());
+      SealedSegment segment = inventory.getSegment(lastSuspectEnd);
+      if (cold.findVerifiedRevision(SegmentFormat.getFileName(segment)).isEmpty()) {
+        suspectEnds.remove(lastSuspectEnd);
+      } else {
+        isCheckingSuspect = true;
+        readObject(segment, this::finishSuspectCheck);
+      }
+    }
+  }
+
+  private void finishSuspectCheck(ReadResult result) {
+    isCheckingSuspect = false;
+    if (result != ReadFailure.UNAVAILABLE) {
+      checkNextSuspect();
+    }
   }
 
   private void scrubNextObject() {

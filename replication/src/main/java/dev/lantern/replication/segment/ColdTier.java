@@ -82,7 +82,7 @@ public final class ColdTier implements SegmentCopies {
         segment,
         file.toByteArray(),
         prepared -> {
-          inventory.storeFetchedFile(segment, prepared, () -> onAdded.accept(true));
+          inventory.storeFetchedFile(segment, prepared, false, () -> onAdded.accept(true));
         },
         () -> onAdded.accept(false));
   }
@@ -115,6 +115,7 @@ public final class ColdTier implements SegmentCopies {
         .setLocalBytes(inventory.getLocalBytes())
         .setEvictedCount(inventory.getEvictedEnds().size())
         .setMissingCount(inventory.getMissingEnds().size())
+        .setUnreachableCount(reader.isServiceDown() ? inventory.getEvictedEnds().size() : 0)
         .setHasUploadFailed(evictor.hasUploadFailed())
         .build();
   }
@@ -132,6 +133,11 @@ public final class ColdTier implements SegmentCopies {
   public boolean isEvicted(String name) {
     return files.findSize(name).isEmpty()
         && files.getColdStorage().findVerifiedRevision(name).isPresent();
+  }
+
+  @Override
+  public boolean isObjectTrusted(String name) {
+    return reader.isObjectTrusted(name);
   }
 
   @Override

@@ -49,7 +49,7 @@ public final class SegmentInventory {
     long byteCount;
     long lastReadTick = -RETENTION_TICKS;
 
-    /** Whether the segment has been evicted before, so that deleting this again loses no copy. */
+    /** Whether this was read from the verified object, so that deleting it loses no copy. */
     boolean isCached;
 
     /** The content, until its file is durable. */
@@ -246,15 +246,20 @@ public final class SegmentInventory {
     throw new MissingSegmentException(segment.getEndSequence());
   }
 
-  /** Stores the verified {@code file}. Waiting reads use it before it is durable. */
-  void storeFetchedFile(SealedSegment segment, byte[] file, Runnable onDurable) {
+  /**
+   * Stores the verified {@code file}. Waiting reads use it before it is durable.
+   *
+   * @param isFromObject false for another node's file, which shows nothing about the own object
+   */
+  void storeFetchedFile(
+      SealedSegment segment, byte[] file, boolean isFromObject, Runnable onDurable) {
     long endSequence = segment.getEndSequence();
     if (!isAbsent(segment)) {
       onDurable.run();
       return;
     }
     missingEnds.remove(endSequence);
-    boolean isCached = evictedEnds.remove(endSequence);
+    boolean isCached = evictedEnds.remove(endSequence) && isFromObject;
     LocalCopy copy = putLocalCopy(SegmentFormat.getFileName(segment), endSequence, file.length);
     copy.isCached = isCached;
     copy.unwrittenFile = file;

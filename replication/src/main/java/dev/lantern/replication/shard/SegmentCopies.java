@@ -22,6 +22,9 @@ public interface SegmentCopies {
   /** Returns whether this store's only copy of the segment is a verified cold object. */
   boolean isEvicted(String name);
 
+  /** Returns whether another node may count the segment's object as a copy. */
+  boolean isObjectTrusted(String name);
+
   /**
    * Keeps the file of a committed segment for 10 s. If it has none, it is requested, and {@code
    * onLoaded} runs if it arrives in time.

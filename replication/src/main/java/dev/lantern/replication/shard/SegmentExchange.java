@@ -76,7 +76,11 @@ final class SegmentExchange {
   private void answerRequest(History history, String requesterNode, SegmentList request) {
     SegmentCopies copies = history.getSegmentCopies();
     List<String> names = request.getFilesList().stream().map(SnapshotFile::getName).toList();
-    List<String> evictedNames = names.stream().filter(copies::isEvicted).toList();
+    List<String> evictedNames =
+        names.stream()
+            .filter(copies::isEvicted)
+            .filter(name -> request.getShouldLoad() || copies.isObjectTrusted(name))
+            .toList();
     if (evictedNames.isEmpty()) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.lantern.replication.storage;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,7 +22,7 @@ public interface ColdStorage {
   enum ReadFailure implements ReadResult {
     ABSENT,
     CORRUPT,
-    /** The service did not answer, so the object may be intact. */
+    /** The service failed or did not answer, so the object may be intact. */
     UNAVAILABLE
   }
 
@@ -30,6 +31,9 @@ public interface ColdStorage {
 
   /** Reads a whole object. {@code verifier} runs off the loop. */
   void readObject(String name, Predicate<byte[]> verifier, Consumer<ReadResult> onRead);
+
+  /** Yields the verified objects that a listing lacks, or none if the listing fails. */
+  void findUnlistedObjects(Consumer<List<String>> onListed);
 
   /** Creates or replaces an object atomically. The result is false if that may have failed. */
   void writeObject(String name, byte[] content, Consumer<Boolean> onWritten);

@@ -1,6 +1,7 @@
 package dev.lantern.replication.storage;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -17,6 +18,19 @@ record MemoryColdStorage(MemoryShardStorage storage, MemoryDisk disk) implements
   public void readObject(String name, Predicate<byte[]> verifier, Consumer<ReadResult> onRead) {
     storage.scheduleConcurrentTask(
         disk.getColdObjects().getLatencyNanos(), () -> onRead.accept(read(name, verifier)));
+  }
+
+  @Override
+  public void findUnlistedObjects(Consumer<List<String>> onListed) {
+    MemoryObjects objects = disk.getColdObjects();
+    storage.scheduleConcurrentTask(
+        objects.getLatencyNanos(),
+        () ->
+            onListed.accept(
+                disk.verifiedRevisions.keySet().stream()
+                    .filter(
+                        name -> objects.isAvailable() && !objects.getObjects().containsKey(name))
+                    .toList()));
   }
 
   @Override
@@ -58,6 +72,9 @@ record MemoryColdStorage(MemoryShardStorage storage, MemoryDisk disk) implements
     ByteString object = disk.getColdObjects().getObjects().get(name);
     if (object == null) {
       return ReadFailure.ABSENT;
+    }
+    if (object.equals(MemoryObjects.UNREADABLE)) {
+      return ReadFailure.UNAVAILABLE;
     }
     byte[] file = object.toByteArray();
     return verifier.test(file) ? new Content(file) : ReadFailure.CORRUPT;

@@ -7,6 +7,9 @@ import java.util.concurrent.TimeUnit;
 
 /** A simulated object store for one shard, which outlives the stores that share it. */
 public final class MemoryObjects {
+  /** The content of an object whose reads fail as in an outage, until it is written again. */
+  public static final ByteString UNREADABLE = ByteString.EMPTY;
+
   private final NavigableMap<String, ByteString> objectsByName = new TreeMap<>();
   private long latencyNanos = TimeUnit.MILLISECONDS.toNanos(10);
   private boolean isAvailable = true;

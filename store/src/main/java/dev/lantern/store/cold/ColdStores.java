@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -198,6 +200,17 @@ public final class ColdStores implements AutoCloseable {
     @Override
     public void readObject(String name, Predicate<byte[]> verifier, Consumer<ReadResult> onRead) {
       submitCall(() -> readVerifiedObject(name, verifier), ReadFailure.UNAVAILABLE, onRead);
+    }
+
+    @Override
+    public void findUnlistedObjects(Consumer<List<String>> onListed) {
+      Call<List<String>> comparison =
+          () -> {
+            List<String> names = verified.listNames();
+            Set<String> keys = Set.copyOf(objects.listKeys(keyPrefix));
+            return names.stream().filter(name -> !keys.contains(keyPrefix + name)).toList();
+          };
+      submitCall(() -> measureCall("list", comparison), List.of(), onListed);
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,10 @@ final class VerifiedObjects {
     return revisionsByName.get(name) instanceof Long revision
         ? OptionalLong.of(revision)
         : OptionalLong.empty();
+  }
+
+  List<String> listNames() {
+    return List.copyOf(revisionsByName.keySet());
   }
 
   synchronized void addObject(String name, long revision) throws IOException {
