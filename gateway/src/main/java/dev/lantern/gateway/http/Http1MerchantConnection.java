@@ -223,9 +223,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     exchange = new Exchange(head, budget, System.nanoTime());
     isKeepAlive &=
         HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
-    HttpRefusal refusal =
-        HttpRefusal.findForHeaders(
-            keys.size() > 1, request.headers().contains(MerchantRequest.STRIPE_ACCOUNT));
+    HttpRefusal refusal = HttpRefusal.findForHeaders(keys.size() > 1, request.headers()::contains);
     if (refusal != null) {
       refuseRequest(refusal);
     } else if (HttpUtil.getContentLength(request, 0L) > HttpLimits.MAX_BODY_BYTES) {

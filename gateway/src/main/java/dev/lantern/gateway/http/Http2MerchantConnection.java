@@ -256,8 +256,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
     HttpRefusal refusal =
         countHeaderBytes(headers) > HttpLimits.MAX_HEADER_BYTES
             ? HttpRefusal.HEADERS_TOO_LARGE
-            : HttpRefusal.findForHeaders(
-                keys.hasNext(), headers.contains(MerchantRequest.STRIPE_ACCOUNT));
+            : HttpRefusal.findForHeaders(keys.hasNext(), headers::contains);
     if (budget.isExceeded()) {
       resetStream(stream, Http2Error.REFUSED_STREAM);
     } else if (refusal != null) {

@@ -46,7 +46,8 @@ final class PlainRequest {
     TRANSFER_ENCODING(HttpHeaderNames.TRANSFER_ENCODING),
     EXPECT(HttpHeaderNames.EXPECT),
     SEC_WEBSOCKET_KEY1(HttpHeaderNames.SEC_WEBSOCKET_KEY1),
-    STRIPE_ACCOUNT(MerchantRequest.STRIPE_ACCOUNT);
+    STRIPE_ACCOUNT(MerchantRequest.STRIPE_ACCOUNT),
+    STRIPE_CONTEXT(MerchantRequest.STRIPE_CONTEXT);
 
     @SuppressWarnings("ImmutableEnumChecker") // It is only read.
     private final byte[] lowerCaseName;
@@ -193,7 +194,8 @@ final class PlainRequest {
       case PREFER -> preference = value;
       case CONTENT_LENGTH -> contentLength = parseContentLength(start, valueEnd);
       case CONNECTION -> isPlain &= value.equals(KEEP_ALIVE) || value.equalsIgnoreCase(KEEP_ALIVE);
-      case TRANSFER_ENCODING, EXPECT, SEC_WEBSOCKET_KEY1, STRIPE_ACCOUNT -> isPlain = false;
+      case TRANSFER_ENCODING, EXPECT, SEC_WEBSOCKET_KEY1, STRIPE_ACCOUNT, STRIPE_CONTEXT ->
+          isPlain = false;
     }
     return isPlain;
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class MerchantRequest {
   public static final AsciiString STRIPE_VERSION = AsciiString.cached("stripe-version");
   public static final AsciiString STRIPE_ACCOUNT = AsciiString.cached("stripe-account");
+  public static final AsciiString STRIPE_CONTEXT = AsciiString.cached("stripe-context");
 
   public static final AsciiString PREFER = AsciiString.cached("prefer");
 

@@ -103,6 +103,18 @@ final class MerchantListenerTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void refusesARequestInAnotherAccountsContext(HttpClient.Version version) {
+    try (HttpClient client = createClient(version)) {
+      HttpResponse<String> response =
+          sendRequest(client, createPost("/echo", "").header("Stripe-Context", "acct_1")).join();
+
+      assertThat(response.statusCode()).isEqualTo(400);
+      assertThat(response.body()).contains("Stripe-Context");
+    }
+  }
+
   @Test
   void multiplexesThousandsOfStreamsOnOneConnection() {
     try (HttpClient client = createClient(HttpClient.Version.HTTP_2)) {

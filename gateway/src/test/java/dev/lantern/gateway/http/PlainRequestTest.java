@@ -59,6 +59,7 @@ final class PlainRequestTest {
         "Expect: 100-continue",
         "Sec-WebSocket-Key1: 1",
         "Stripe-Account: acct_1",
+        "Stripe-Context: acct_1",
         "X-Folded: first\r\n second",
         "X-Bare: first\nContent-Length: 0",
         "X-Latin: \u00e9"
