@@ -4,6 +4,7 @@ import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.CardUsage;
 import dev.lantern.gateway.proto.FutureUsage;
 import dev.lantern.gateway.proto.ObjectDetails;
+import dev.lantern.gateway.proto.OverriddenParameters;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.payments.acquirer.proto.ThreeDSecure;
 import dev.lantern.payments.operation.References;
@@ -57,7 +58,7 @@ public final class CardUsageParameters {
         parameters.containsKey(CUSTOMER)
             ? parseCustomer(parameters)
             : previous.getCustomerReference();
-    FutureUsage futureUsage = parseFutureUsage(parameters, previous.getFutureUsage());
+    FutureUsage futureUsage = mergeFutureUsage(parameters, details);
     boolean isOffSession = parseOffSession(parameters);
     ThreeDSecure authentication = parseThreeDSecure(parameters);
     details.clearCardUsage();
@@ -124,18 +125,36 @@ public final class CardUsageParameters {
         .build();
   }
 
-  /** The option for cards overrides the top-level parameter. */
-  private static FutureUsage parseFutureUsage(Parameters parameters, FutureUsage previous) {
-    FutureUsage usage =
-        parameters.containsKey(FUTURE_USAGE)
-            ? parseUsage(parameters, FUTURE_USAGE, FutureUsage.NO_FUTURE_USAGE)
-            : previous;
-    if (!(PaymentOptions.findCardOptions(parameters) instanceof Parameters card)) {
-      return usage;
+  /** Returns the effective usage. The option for cards overrides the top-level parameter. */
+  private static FutureUsage mergeFutureUsage(
+      Parameters parameters, ObjectDetails.Builder details) {
+    OverriddenParameters overridden = details.getOverriddenParameters();
+    FutureUsage effectiveUsage = details.getCardUsage().getFutureUsage();
+    OverridableParameter<FutureUsage> previous =
+        overridden.hasFutureUsage()
+            ? new OverridableParameter<>(overridden.getFutureUsage(), effectiveUsage)
+            : new OverridableParameter<>(effectiveUsage, null);
+    OverridableParameter<FutureUsage> usage =
+        previous.applyChanges(
+            parameters,
+            FUTURE_USAGE,
+            details.getIsRedacted(),
+            topLevel -> parseUsage(topLevel, FUTURE_USAGE, FutureUsage.NO_FUTURE_USAGE),
+            CardUsageParameters::parseCardFutureUsage);
+    if (usage.cardValue() != null) {
+      details.getOverriddenParametersBuilder().setFutureUsage(usage.topLevelValue());
+    } else if (overridden.hasFutureUsage()) {
+      details.getOverriddenParametersBuilder().clearFutureUsage();
     }
-    return "none".equals(card.findChoice(FUTURE_USAGE, CARD_USAGES))
-        ? FutureUsage.NO_FUTURE_USAGE
-        : parseUsage(card, FUTURE_USAGE, usage);
+    return usage.getEffectiveValue();
+  }
+
+  private static @Nullable FutureUsage parseCardFutureUsage(Parameters card) {
+    return switch (card.findChoice(FUTURE_USAGE, CARD_USAGES)) {
+      case null -> null;
+      case "none" -> FutureUsage.NO_FUTURE_USAGE;
+      default -> parseUsage(card, FUTURE_USAGE, FutureUsage.NO_FUTURE_USAGE);
+    };
   }
 
   /** The two words are the values of earlier API versions. */

@@ -34,17 +34,16 @@ final class PaymentOptions {
 
   private PaymentOptions() {}
 
-  /** Validates the top-level {@code parameters}, and returns whether a card is only authorized. */
-  static boolean parseManualCardCapture(Parameters parameters) {
+  /** Validates the options among the top-level {@code parameters} of a PaymentIntent. */
+  static void validatePaymentOptions(Parameters parameters) {
     Parameters card = findCardOptions(parameters);
     if (card == null) {
-      return false;
+      return;
     }
     card.requireKnownKeys(CARD_KEYS);
     validateCommonOptions(card);
     requireDefault(card, "require_cvc_recollection", "false", "a stored card is sent without CVC");
     OPTIONAL_FEATURE_KEYS.forEach(key -> card.findChoice(key, List.of("if_available", "never")));
-    return card.findChoice("capture_method", List.of("manual")) != null;
   }
 
   /** Validates the options among the top-level {@code parameters} of a SetupIntent. */
@@ -60,6 +59,16 @@ final class PaymentOptions {
   static @Nullable Parameters findCardOptions(Parameters parameters) {
     Parameters options = parameters.findObject("payment_method_options");
     return options == null ? null : options.requireKnownKeys(Set.of("card")).findObject("card");
+  }
+
+  /** Returns whether the top-level {@code parameters} set or remove the card option {@code key}. */
+  static boolean containsCardOption(Parameters parameters, String key) {
+    if (!(parameters.findObject("payment_method_options") instanceof Parameters options)) {
+      return parameters.containsKey("payment_method_options");
+    }
+    return options.findObject("card") instanceof Parameters card
+        ? card.containsKey(key)
+        : options.containsKey("card");
   }
 
   private static void validateCommonOptions(Parameters card) {

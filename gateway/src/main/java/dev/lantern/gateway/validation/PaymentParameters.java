@@ -5,6 +5,7 @@ import dev.lantern.common.money.CurrencyDefinition;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.MetadataEntry;
 import dev.lantern.gateway.proto.ObjectDetails;
+import dev.lantern.gateway.proto.OverriddenParameters;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import java.util.List;
@@ -25,12 +26,13 @@ public record PaymentParameters(
     ObjectDetails.Builder details) {
   public static final String CLIENT_SECRET = "client_secret";
 
+  private static final String CAPTURE_METHOD = "capture_method";
   private static final Set<String> KEYS =
       Set.of(
           "allowed_payment_method_types",
           "amount",
           "automatic_payment_methods",
-          "capture_method",
+          CAPTURE_METHOD,
           "confirm",
           "confirmation_method",
           "currency",
@@ -110,17 +112,42 @@ public record PaymentParameters(
       boolean wasManualCapture,
       ObjectDetails.Builder details) {
     Amounts.checkPaymentAmount(amount, currency);
-    boolean isManualCardCapture = PaymentOptions.parseManualCardCapture(parameters);
+    PaymentOptions.validatePaymentOptions(parameters);
     validateIgnoredParameters(parameters);
-    String captureMethod = parameters.findChoice("capture_method", CAPTURE_METHODS);
-    if (captureMethod != null) {
-      details.setIsCaptureAsync(captureMethod.equals("automatic_async"));
-    }
+    boolean isManualCapture = mergeCaptureMethod(parameters, wasManualCapture, details);
     applyMerchantFields(parameters, details.setIsAmountConverted(currency.isConverted()));
     CardUsageParameters.mergeUsage(parameters, details);
-    boolean isManualCapture =
-        captureMethod == null ? wasManualCapture : captureMethod.equals("manual");
-    return new PaymentParameters(amount, currency, isManualCapture || isManualCardCapture, details);
+    if (details.hasOverriddenParameters()
+        && details.getOverriddenParameters().getSerializedSize() == 0) {
+      details.clearOverriddenParameters();
+    }
+    return new PaymentParameters(amount, currency, isManualCapture, details);
+  }
+
+  /** Applies both capture methods to {@code details}, and returns whether either is manual. */
+  private static boolean mergeCaptureMethod(
+      Parameters parameters, boolean wasManualCapture, ObjectDetails.Builder details) {
+    OverriddenParameters overridden = details.getOverriddenParameters();
+    OverridableParameter<Boolean> previous =
+        overridden.hasIsManualCapture()
+            ? new OverridableParameter<>(overridden.getIsManualCapture(), true)
+            : new OverridableParameter<>(wasManualCapture, null);
+    OverridableParameter<Boolean> isManual =
+        previous.applyChanges(
+            parameters,
+            CAPTURE_METHOD,
+            details.getIsRedacted() && wasManualCapture,
+            topLevel -> "manual".equals(topLevel.findChoice(CAPTURE_METHOD, CAPTURE_METHODS)),
+            card -> card.findChoice(CAPTURE_METHOD, List.of("manual")) == null ? null : true);
+    if (parameters.containsKey(CAPTURE_METHOD)) {
+      details.setIsCaptureAsync("automatic_async".equals(parameters.findText(CAPTURE_METHOD)));
+    }
+    if (isManual.cardValue() != null) {
+      details.getOverriddenParametersBuilder().setIsManualCapture(isManual.topLevelValue());
+    } else if (overridden.hasIsManualCapture()) {
+      details.getOverriddenParametersBuilder().clearIsManualCapture();
+    }
+    return isManual.getEffectiveValue();
   }
 
   private static void applyMerchantFields(Parameters parameters, ObjectDetails.Builder details) {
