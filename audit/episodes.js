@@ -181,7 +181,7 @@ export const EPISODES = {
     defineUpgradeEpisode("a-gateway-2 b-gateway-2"),
     defineToleratedEpisode(
       "close-after-upgrade",
-      ["wait-for-format 4", "close", "sleep 15000"],
+      ["wait-for-format 5", "close", "sleep 15000"],
       [],
     ),
     defineRestartEpisode("add-edges", "--edges 2"),

@@ -14,11 +14,10 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps a new cluster at the format of the previous release for a while. Every node runs today's
+ * Keeps a new cluster at the format of an earlier release for a while. Every node runs today's
  * code, but reports the format version that a node of that release would.
  */
 final class RollingUpgrade {
-  private static final int PREVIOUS_FORMAT = FormatVersions.FORMAT_3;
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final SimulatedCluster cluster;
@@ -26,8 +25,13 @@ final class RollingUpgrade {
   private long upgradeRevision = Long.MAX_VALUE;
   private boolean isFinished;
 
-  /** Requires that {@code cluster} has not run yet. */
+  /** Starts from the oldest format in which this release serves. */
   RollingUpgrade(SimulatedCluster cluster) {
+    this(cluster, FormatVersions.FORMAT_3);
+  }
+
+  /** Requires that {@code cluster} has not run yet. */
+  RollingUpgrade(SimulatedCluster cluster, int previousFormat) {
     this.cluster = cluster;
     WitnessRecord.Builder record =
         RecordFormat.decodeRecord(
@@ -38,7 +42,7 @@ final class RollingUpgrade {
         .getAcceptedBuilder()
         .getStateBuilder()
         .getViewBuilder()
-        .setFormatVersion(PREVIOUS_FORMAT);
+        .setFormatVersion(previousFormat);
     for (WitnessMachine witness : cluster.getMachines(WitnessMachine.class)) {
       witness.kill();
       witness.setContent(RecordFormat.encodeRecord(record.build()));
@@ -49,8 +53,13 @@ final class RollingUpgrade {
         .getWorld()
         .setMessageRewriter(message ->
             message instanceof NodeReport report
-                ? report.toBuilder().setFormatVersion(PREVIOUS_FORMAT).build()
+                ? report.toBuilder().setFormatVersion(previousFormat).build()
                 : message);
+  }
+
+  /** Alternates between the formats without a draw, which would change every later one. */
+  static int selectPreviousFormat(long seed) {
+    return seed / 4 % 2 == 0 ? FormatVersions.FORMAT_3 : FormatVersions.FORMAT_4;
   }
 
   /** Lets the witnesses see that every node runs this release. */

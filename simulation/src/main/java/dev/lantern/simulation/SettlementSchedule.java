@@ -54,6 +54,7 @@ public final class SettlementSchedule {
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Set<SettlementFault> faults;
+  private final int previousFormat;
   private final SimulatedCluster cluster;
   private final FaultHistory history = new FaultHistory();
   private final Merchants merchants;
@@ -75,6 +76,7 @@ public final class SettlementSchedule {
     random = world.getRandom();
     Set<SettlementFault> drawnFaults = drawFaults();
     faults = chosenFaults.isEmpty() ? drawnFaults : EnumSet.copyOf(chosenFaults);
+    previousFormat = RollingUpgrade.selectPreviousFormat(seed);
     cutoffMs = getNowMs() + START_UP_MS + TRAFFIC_BEFORE_DRAIN_MS + DRAIN_MARGIN_MS;
     cluster =
         new SimulatedCluster(
@@ -129,7 +131,7 @@ public final class SettlementSchedule {
     cluster.addTrace("Faults: " + faults);
     RollingUpgrade upgrade = null;
     if (faults.contains(SettlementFault.UPGRADE)) {
-      upgrade = new RollingUpgrade(cluster);
+      upgrade = new RollingUpgrade(cluster, previousFormat);
       scheduleAtMs(drawFaultTimeMs(), upgrade::finishUpgrade);
     }
     runUntilMs(getNowMs() + START_UP_MS);
