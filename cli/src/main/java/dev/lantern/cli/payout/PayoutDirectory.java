@@ -3,7 +3,10 @@ package dev.lantern.cli.payout;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.money.Currencies;
+import dev.lantern.common.node.DataDirectoryLock;
+import dev.lantern.common.security.Secrets;
 import dev.lantern.payments.payout.PayoutFiles;
+import dev.lantern.payments.proto.PayoutRun;
 import dev.lantern.payments.proto.RunRecord;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -60,8 +63,29 @@ final class PayoutDirectory implements PayoutFiles {
     return directory.resolve("records");
   }
 
+  /**
+   * Throws if {@code directory} is another cluster's. It is opened once a day, and so can miss the
+   * time in which {@code ca.crt} has two authorities. The random id in the cluster's last run then
+   * proves whose it is.
+   */
+  static void bindToCluster(
+      Path directory, DataDirectoryLock lock, Secrets secrets, PayoutRun lastRun)
+      throws IOException {
+    if (!lastRun.getDirectoryId().isEmpty()
+        && readDirectoryId(getRecordDirectory(directory))
+            .equals(Optional.of(lastRun.getDirectoryId()))) {
+      lock.recordAuthorities(secrets);
+    } else {
+      lock.bindToCluster(secrets);
+    }
+  }
+
   @Override
   public Optional<String> findDirectoryId() {
+    return readDirectoryId(recordDirectory);
+  }
+
+  private static Optional<String> readDirectoryId(Path recordDirectory) {
     Path file = recordDirectory.resolve("directory-id");
     try {
       return Files.exists(file) ? Optional.of(Files.readString(file).strip()) : Optional.empty();

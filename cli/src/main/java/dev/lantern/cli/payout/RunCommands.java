@@ -69,9 +69,14 @@ final class RunCommands {
               new DataDirectoryLock(
                   PayoutDirectory.getRecordDirectory(directory),
                   configuration.paymentShardCount())) {
-        lock.bindToCluster(new Secrets(configuration.secretsDirectory()));
+        AdminPayoutCluster payoutCluster = new AdminPayoutCluster(client);
+        PayoutDirectory.bindToCluster(
+            directory,
+            lock,
+            new Secrets(configuration.secretsDirectory()),
+            payoutCluster.readState().getLastRun());
         new PayoutProcedure(
-                new AdminPayoutCluster(client),
+                payoutCluster,
                 new PayoutDirectory(directory, PayoutCommands::printLine),
                 new PayoutProcedure.Options(
                     now.toEpochMilli(),

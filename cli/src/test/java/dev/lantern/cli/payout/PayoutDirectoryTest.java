@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lantern.common.node.DataDirectoryLock;
+import dev.lantern.common.security.CertificateAuthority;
+import dev.lantern.common.security.Secrets;
 import dev.lantern.payments.merchants.BankAccounts;
 import dev.lantern.payments.proto.BankAccount;
 import dev.lantern.payments.proto.PayoutOrder;
@@ -19,6 +22,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
+import java.util.List;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.transform.stream.StreamSource;
 import javax.xml.validation.SchemaFactory;
@@ -133,6 +137,32 @@ final class PayoutDirectoryTest {
 
     assertThat(RunCommands.getLastDueTime(now, LocalTime.of(2, 30))).isEqualTo(dueAt);
     assertThat(RunCommands.getNextWeekday(now)).isEqualTo(executionDate);
+  }
+
+  @Test
+  void followsAReplacedAuthorityOnlyIfTheClustersLastRunNamesIt() throws IOException {
+    PayoutRun ownRun =
+        PayoutRun.newBuilder().setDirectoryId(openDirectory().createDirectoryId()).build();
+    PayoutRun foreignRun = PayoutRun.newBuilder().setDirectoryId("other").build();
+    PayoutRun noRun = PayoutRun.getDefaultInstance();
+    Secrets newSecrets = createAuthority("new");
+    try (DataDirectoryLock lock =
+        new DataDirectoryLock(PayoutDirectory.getRecordDirectory(directory), 1)) {
+      PayoutDirectory.bindToCluster(directory, lock, createAuthority("old"), noRun);
+
+      for (PayoutRun run : List.of(noRun, foreignRun)) {
+        assertThatThrownBy(() -> PayoutDirectory.bindToCluster(directory, lock, newSecrets, run))
+            .hasMessageContaining("belongs to another cluster");
+      }
+      PayoutDirectory.bindToCluster(directory, lock, newSecrets, ownRun);
+      assertThatCode(() -> lock.bindToCluster(newSecrets)).doesNotThrowAnyException();
+    }
+  }
+
+  private Secrets createAuthority(String name) throws IOException {
+    Secrets secrets = new Secrets(Files.createDirectories(directory.resolve(name)));
+    CertificateAuthority.createAuthority(secrets.getCaIdentity());
+    return secrets;
   }
 
   private PayoutDirectory openDirectory() throws IOException {

@@ -66,6 +66,11 @@ public final class DataDirectoryLock implements AutoCloseable {
    */
   public void bindToCluster(Secrets secrets) throws IOException {
     requireCluster(directory, secrets);
+    recordAuthorities(secrets);
+  }
+
+  /** Records them without that check, for a caller with other proof of the directory's cluster. */
+  public void recordAuthorities(Secrets secrets) throws IOException {
     for (String name : listAuthorityMarkers(secrets)) {
       createMarker(name);
     }
