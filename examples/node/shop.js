@@ -6,6 +6,7 @@ import Stripe from 'stripe';
 import { stripe } from './client.js';
 
 const PRICE = { amount: 2400, currency: 'usd' };
+const ORDER_ID = /^[0-9a-f-]{36}$/;
 
 // A real shop has a customer for each account, and keeps its orders in a database.
 const customer = await stripe.customers.create({ name: 'Example shopper' });
@@ -23,34 +24,34 @@ async function readPage(name) {
   return text.replace('LANTERN_URL', String(process.env.LANTERN_URL));
 }
 
-async function createOrder() {
-  const orderId = randomUUID();
+/**
+ * The idempotency key gives each order one PaymentIntent, however often its page is loaded.
+ *
+ * @param {string} orderId
+ */
+async function openOrder(orderId) {
   const payment = await stripe.paymentIntents.create(
     { ...PRICE, customer: customer.id, setup_future_usage: 'on_session', metadata: { orderId } },
     { idempotencyKey: `order-${orderId}` },
   );
   paymentIdsByOrder.set(orderId, payment.id);
-  const savedCard = await findSavedCard();
+  const [saved] = (await stripe.customers.listPaymentMethods(customer.id, { limit: 1 })).data;
   return {
-    orderId,
     clientSecret: payment.client_secret,
     publishableKey: account.publishable_key,
-    savedCard: savedCard && `${savedCard.card?.brand} ${savedCard.card?.last4}`,
+    savedCard: saved && { id: saved.id, label: `${saved.card?.brand} ${saved.card?.last4}` },
   };
-}
-
-async function findSavedCard() {
-  return (await stripe.customers.listPaymentMethods(customer.id, { limit: 1 })).data.at(0);
 }
 
 /**
  * A second click cannot charge again, because a PaymentIntent is paid at most once.
  *
  * @param {string} paymentId
+ * @param {string} cardId the card that the button named. Lantern refuses another customer's
  */
-async function payWithSavedCard(paymentId) {
+async function payWithSavedCard(paymentId, cardId) {
   try {
-    await stripe.paymentIntents.confirm(paymentId, { payment_method: (await findSavedCard())?.id });
+    await stripe.paymentIntents.confirm(paymentId, { payment_method: cardId });
     return {};
   } catch (error) {
     if (error instanceof Stripe.errors.StripeError) {
@@ -62,10 +63,12 @@ async function payWithSavedCard(paymentId) {
 
 /**
  * @param {string} route
- * @param {string | undefined} paymentId that of the order in the query
+ * @param {string} orderId
+ * @param {string | null} cardId
  * @returns {Promise<[string, string] | undefined>} the content type and the body
  */
-async function serveRoute(route, paymentId) {
+async function serveRoute(route, orderId, cardId) {
+  const paymentId = paymentIdsByOrder.get(orderId);
   /** @type {(value: object) => [string, string]} */
   const encodeJson = (value) => ['application/json', JSON.stringify(value)];
   if (route === 'GET /') {
@@ -74,11 +77,11 @@ async function serveRoute(route, paymentId) {
   if (route === 'GET /shop-page.js') {
     return ['text/javascript', await readPage('shop-page.js')];
   }
-  if (route === 'POST /orders') {
-    return encodeJson(await createOrder());
+  if (route === 'POST /orders' && ORDER_ID.test(orderId)) {
+    return encodeJson(await openOrder(orderId));
   }
-  if (route === 'POST /saved-card' && paymentId) {
-    return encodeJson(await payWithSavedCard(paymentId));
+  if (route === 'POST /saved-card' && paymentId && cardId) {
+    return encodeJson(await payWithSavedCard(paymentId, cardId));
   }
   // Only the server's own read decides whether an order is paid, never the browser's result.
   if (route === 'GET /status' && paymentId) {
@@ -89,9 +92,14 @@ async function serveRoute(route, paymentId) {
 
 const server = createServer(async (request, response) => {
   const url = new URL(request.url ?? '/', 'http://localhost');
-  const paymentId = paymentIdsByOrder.get(url.searchParams.get('order') ?? '');
+  const route = `${request.method} ${url.pathname}`;
+  const orderId = url.searchParams.get('order') ?? '';
+  if (route === 'GET /' && !ORDER_ID.test(orderId)) {
+    response.writeHead(303, { Location: `/?order=${randomUUID()}` }).end();
+    return;
+  }
   try {
-    const result = await serveRoute(`${request.method} ${url.pathname}`, paymentId);
+    const result = await serveRoute(route, orderId, url.searchParams.get('card'));
     const [type, body] = result ?? ['text/plain', 'Not found'];
     response.writeHead(result ? 200 : 404, { 'Content-Type': `${type}; charset=utf-8` }).end(body);
   } catch (error) {

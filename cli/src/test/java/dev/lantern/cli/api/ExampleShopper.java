@@ -7,9 +7,11 @@ import dev.lantern.cli.fixture.Chromium;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 
 /** A shopper at the example shop, on a phone's screen. */
@@ -54,6 +56,42 @@ final class ExampleShopper implements AutoCloseable {
         .isNull();
   }
 
+  void reloadPage() {
+    driver.navigate().refresh();
+  }
+
+  /** Fails the page's requests whose address matches one of {@code patterns}, and no others. */
+  void blockRequests(String... patterns) {
+    driver.executeCdpCommand("Network.enable", Map.of());
+    driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(patterns)));
+  }
+
+  /** Replaces the card field's page with one that never responds. */
+  void mountUnresponsiveField() {
+    driver.executeScript(
+        """
+        const card = Lantern('pk_test').elements().create('card');
+        card.mount('#card');
+        document.querySelector('iframe').src = 'about:blank';
+        Lantern('pk_test').createPaymentMethod({ card }).then(({ error }) => {
+          document.getElementById('result').textContent = `Not paid. ${error.message}`;
+        });\
+        """);
+  }
+
+  /** Runs {@code steps} in a second tab, and returns to the first. */
+  void runInNewTab(Runnable steps) {
+    String firstTab = driver.getWindowHandle();
+    driver.switchTo().newWindow(WindowType.TAB);
+    steps.run();
+    driver.close();
+    driver.switchTo().window(firstTab);
+  }
+
+  String getText(String id) {
+    return driver.findElement(By.id(id)).getText();
+  }
+
   void clickButton(String id) {
     driver.findElement(By.id(id)).click();
   }
@@ -62,7 +100,7 @@ final class ExampleShopper implements AutoCloseable {
     return await()
         .atMost(TIMEOUT)
         .until(
-            () -> driver.findElement(By.id("result")).getText(),
+            () -> getText("result"),
             text -> text.startsWith("Paid") || text.startsWith("Not paid"));
   }
 

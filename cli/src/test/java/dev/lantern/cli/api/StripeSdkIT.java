@@ -132,11 +132,7 @@ final class StripeSdkIT {
 
   @Test
   void theExampleShopTakesACardInItsFrameAndASavedCardAcrossATakeover() throws Exception {
-    Chromium.assumeInstalled();
-    programs.add(startProgram(List.of("node", "node/shop.js"), 0));
-    programs.getLast().waitForStep("/\n");
-    try (ExampleShopper shopper =
-        new ExampleShopper(Files.readString(programs.getLast().outputFile()).strip())) {
+    try (ExampleShopper shopper = openShop()) {
       shopper.startOrder();
       shopper.enterCard("4242424242424241");
       shopper.clickButton("pay");
@@ -156,6 +152,49 @@ final class StripeSdkIT {
     }
     cluster.runCommand("settlement", "close");
     assertThat(sumSettledAmounts()).isEqualTo(2 * 2400);
+  }
+
+  @Test
+  void theExampleShopChargesEachOrderOnceToTheCardThatTheShopperChose() throws Exception {
+    try (ExampleShopper shopper = openShop()) {
+      shopper.startOrder();
+      shopper.enterCard("４２４２４２４２４２４２４２４２");
+      shopper.blockRequests("*/status*");
+      shopper.clickButton("pay");
+      await().atMost(TIMEOUT).until(() -> shopper.getText("result").contains("does not respond"));
+      shopper.blockRequests();
+      assertThat(shopper.awaitResult()).isEqualTo("Paid. Thank you.");
+      shopper.reloadPage();
+      assertThat(shopper.awaitResult()).isEqualTo("Paid. Thank you.");
+
+      shopper.startOrder();
+      shopper.runInNewTab(() -> {
+        shopper.startOrder();
+        shopper.enterCard("5555555555554444");
+        shopper.clickButton("pay");
+        assertThat(shopper.awaitResult()).isEqualTo("Paid. Thank you.");
+      });
+      assertThat(shopper.getText("pay-saved")).isEqualTo("Pay with visa 4242");
+      shopper.clickButton("pay-saved");
+      assertThat(shopper.awaitResult()).isEqualTo("Paid. Thank you.");
+
+      shopper.startOrder();
+      shopper.mountUnresponsiveField();
+      assertThat(shopper.awaitResult()).contains("The card field could not be loaded");
+    }
+    MerchantClient merchant = new MerchantClient(cluster, new OpenApiDocument(), 0);
+    assertThat(merchant.get("/v1/payment_intents").listTexts("/latest_charge"))
+        .filteredOn(charge -> charge.startsWith("ch_"))
+        .map(charge ->
+            merchant.get("/v1/charges/" + charge).getText("/payment_method_details/card/last4"))
+        .containsExactlyInAnyOrder("4242", "4444", "4242");
+  }
+
+  private ExampleShopper openShop() throws IOException, InterruptedException {
+    Chromium.assumeInstalled();
+    programs.add(startProgram(List.of("node", "node/shop.js"), 0));
+    programs.getLast().waitForStep("/\n");
+    return new ExampleShopper(Files.readString(programs.getLast().outputFile()).strip());
   }
 
   private void startExamples() throws IOException {

@@ -16,9 +16,18 @@ const errorText = /** @type {HTMLElement} */ (document.getElementById('error'));
 /** @type {MessagePort | undefined} */
 let shopPort;
 
+/**
+ * Converts full-width digits, which Japanese and Chinese keyboards type.
+ *
+ * @param {HTMLInputElement} input
+ */
+function getText(input) {
+  return input.value.normalize('NFKC');
+}
+
 /** @param {HTMLInputElement} input */
 function getDigits(input) {
-  return input.value.replace(/\D/g, '');
+  return getText(input).replace(/\D/g, '');
 }
 
 /** @param {string} digits */
@@ -29,7 +38,7 @@ function hasValidCheckDigit(digits) {
 
 /** Accepts 0130, 1/30 and 01 / 2030. */
 function parseExpiry() {
-  const match = /^\s*(\d\d?)\s*[/.-]?\s*(?:20)?(\d\d)\s*$/.exec(expiry.value);
+  const match = /^\s*(\d\d?)\s*[/.-]?\s*(?:20)?(\d\d)\s*$/.exec(getText(expiry));
   return { exp_month: Number(match?.[1]), exp_year: 2000 + Number(match?.[2]) };
 }
 
@@ -51,7 +60,7 @@ function findProblems() {
       message: 'Check the expiry date.',
     },
     {
-      isValid: /^\d{3,4}$/.test(cvc.value),
+      isValid: /^\d{3,4}$/.test(getText(cvc)),
       input: cvc,
       code: 'invalid_cvc',
       message: 'Check the security code.',
@@ -74,11 +83,12 @@ function showProblem(problem) {
  * @param {(text: string) => string} formatText
  */
 function watchInput(input, formatText) {
-  input.addEventListener('input', () => {
-    if (input.selectionStart === input.value.length) {
-      input.value = formatText(input.value);
+  input.addEventListener('input', (event) => {
+    const { isComposing } = /** @type {InputEvent} */ (event);
+    if (!isComposing && input.selectionStart === input.value.length) {
+      input.value = formatText(getText(input));
     }
-    showProblem(undefined);
+    showProblem(findProblems().find((it) => it.input !== input && it.input.value !== ''));
     shopPort?.postMessage({ change: { complete: findProblems().length === 0 } });
   });
   input.addEventListener('blur', () => {
@@ -116,7 +126,8 @@ async function sendUntilFinal(path, key, parameters) {
     error: { type: 'api_connection_error', message: 'There is no answer yet. Try again.' },
   };
   for (let isRepeated = false; Date.now() < deadline; isRepeated = true) {
-    const response = await fetch(path, request).catch(() => undefined);
+    const signal = AbortSignal.timeout(Math.max(0, deadline - Date.now()));
+    const response = await fetch(path, { ...request, signal }).catch(() => undefined);
     const body = await response?.json().catch(() => undefined);
     // After a 429 for a repetition, the first request may still have charged the card.
     if (response && body && response.status < 500 && !(response.status === 429 && isRepeated)) {
@@ -151,7 +162,7 @@ async function runCommand({ key, clientSecret, billingDetails }) {
   }
   const method = {
     type: 'card',
-    card: { number: getDigits(number), cvc: cvc.value, ...parseExpiry() },
+    card: { number: getDigits(number), cvc: getText(cvc), ...parseExpiry() },
     billing_details: billingDetails,
   };
   if (!match) {
@@ -175,6 +186,8 @@ window.addEventListener('message', (event) => {
   port.onmessage = async (/** @type {MessageEvent<Command>} */ { data: command }) => {
     port.postMessage({ id: command.id, result: await runCommand(command) });
   };
+  // A hidden frame reports no size, and the page waits for a first message.
+  port.postMessage({ isLoaded: true });
   new ResizeObserver(() => port.postMessage({ height: document.body.offsetHeight })).observe(
     document.body,
   );

@@ -2,11 +2,34 @@
 // The card stays in a frame of this script's origin. See docs/cards.md.
 (() => {
   const scriptUrl = new URL(/** @type {HTMLScriptElement} */ (document.currentScript).src);
+  const LOAD_TIMEOUT_MS = 10_000;
+
+  /** Longer than the frame repeats a request. */
+  const COMMAND_TIMEOUT_MS = 130_000;
+
+  /**
+   * @param {Promise<object>} result
+   * @param {number} timeoutMs
+   * @param {string} message that of the error after the timeout
+   * @returns {Promise<{error?: object}>}
+   */
+  function limitWait(result, timeoutMs, message) {
+    const error = { type: 'api_connection_error', message };
+    return Promise.race([
+      result,
+      new Promise((resolve) => setTimeout(resolve, timeoutMs, { error })),
+    ]);
+  }
 
   class CardField {
     #channel = new MessageChannel();
     #frame = document.createElement('iframe');
     #commandCount = 0;
+
+    /** @type {Promise<object>} */
+    #firstMessage = new Promise((resolve) =>
+      this.#channel.port1.addEventListener('message', () => resolve({}), { once: true }),
+    );
 
     /** @type {Map<number, (result: any) => void>} */
     #resolversById = new Map();
@@ -29,12 +52,21 @@
         } else if (data.change) {
           this.#changeListeners.forEach((listener) => listener(data.change));
         } else if (data.isSubmit) {
-          this.#frame.closest('form')?.requestSubmit();
+          this.#submitForm();
         } else {
           this.#resolversById.get(data.id)?.(data.result);
           this.#resolversById.delete(data.id);
         }
       };
+    }
+
+    /** Like Enter in an input, this does nothing while the form's default button is disabled. */
+    #submitForm() {
+      const form = this.#frame.closest('form');
+      const controls = /** @type {HTMLButtonElement[]} */ ([...(form?.elements ?? [])]);
+      if (!controls.find((control) => control.type === 'submit')?.matches(':disabled')) {
+        form?.requestSubmit();
+      }
     }
 
     /** @param {string | Element} target an element, or its selector */
@@ -65,9 +97,19 @@
       if (!this.#frame.isConnected) {
         throw new Error('The card field is not mounted');
       }
+      // A command that waited in the channel could pay after its caller had got an error.
+      const loadMessage = 'The card field could not be loaded. Reload the page.';
+      const loadResult = await limitWait(this.#firstMessage, LOAD_TIMEOUT_MS, loadMessage);
+      if (loadResult.error) {
+        return loadResult;
+      }
       const id = this.#commandCount++;
       this.#channel.port1.postMessage({ id, ...command });
-      const result = await new Promise((resolve) => this.#resolversById.set(id, resolve));
+      const result = await limitWait(
+        new Promise((resolve) => this.#resolversById.set(id, resolve)),
+        COMMAND_TIMEOUT_MS,
+        'There is no answer yet. Try again.',
+      );
       return result.error ? result : { [resultName]: result };
     }
   }
