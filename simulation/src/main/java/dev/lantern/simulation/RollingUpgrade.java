@@ -38,11 +38,7 @@ final class RollingUpgrade {
             InitialState.createContent(cluster.getTopology(), cluster.getReplicasPerSite()))
             .orElseThrow()
             .toBuilder();
-    record
-        .getAcceptedBuilder()
-        .getStateBuilder()
-        .getViewBuilder()
-        .setFormatVersion(previousFormat);
+    record.getAcceptedBuilder().getStateBuilder().getViewBuilder().setFormatVersion(previousFormat);
     for (WitnessMachine witness : cluster.getMachines(WitnessMachine.class)) {
       witness.kill();
       witness.setContent(RecordFormat.encodeRecord(record.build()));
