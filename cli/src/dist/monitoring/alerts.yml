@@ -193,6 +193,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a corrupt replica"
           runbook: docs/runbook.md#lanternstoragecorruption
+      - alert: LanternUnreadableRecord
+        expr: max by (reference) (lantern_unreadable_record) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The record with reference {{ $labels.reference }} cannot be read"
+          runbook: docs/runbook.md#lanternunreadablerecord
       - alert: LanternKeyFiltersShortened
         expr: lantern_storage_key_filter_ratio < 1
         for: 10m

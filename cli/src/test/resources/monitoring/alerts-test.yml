@@ -37,6 +37,7 @@ tests:
       - {series: 'lantern_journal_tail_quota_bytes{instance="store"}', values: 100x2000}
       - {series: 'lantern_journal_stall_seconds', values: 0x2000}
       - {series: 'lantern_storage_corruptions_total', values: 0x2000}
+      - {series: 'lantern_unreadable_record{reference="none"}', values: 0x2000}
       - {series: 'lantern_storage_key_filter_ratio', values: 1x2000}
       - {series: 'lantern_cold_storage_failures_total', values: 3x2000}
       - {series: 'lantern_shard_history_incomplete', values: 0x2000}
@@ -103,6 +104,7 @@ tests:
       - {series: 'lantern_journal_tail_quota_bytes{instance="store"}', values: 100x2000}
       - {series: 'lantern_journal_stall_seconds', values: 5x2000}
       - {series: 'lantern_storage_corruptions_total', values: 1x2000}
+      - {series: 'lantern_unreadable_record{reference="4097"}', values: 1x2000}
       - {series: 'lantern_storage_key_filter_ratio', values: 0.5x2000}
       - {series: 'lantern_cold_storage_failures_total', values: 0+1x2000}
       - {series: 'lantern_shard_history_incomplete', values: 1x2000}
@@ -156,6 +158,7 @@ tests:
           - {labels: '{alertname="LanternArchiveStale"}', value: 1}
           - {labels: '{alertname="LanternDiskStalled"}', value: 1}
           - {labels: '{alertname="LanternStorageCorruption"}', value: 1}
+          - {labels: '{alertname="LanternUnreadableRecord"}', value: 1}
           - {labels: '{alertname="LanternKeyFiltersShortened"}', value: 1}
           - {labels: '{alertname="LanternColdStorageFailing"}', value: 1}
           - {labels: '{alertname="LanternHistoryIncomplete"}', value: 1}

@@ -2,6 +2,7 @@ package dev.lantern.store;
 
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.common.node.RecordErrorMetrics;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.warmup.ClassPreloader;
@@ -48,7 +49,10 @@ public final class StoreProcess {
     this.runtime = runtime;
     this.storageEngine = storageEngine;
     this.erasure =
-        new ErasureContext(runtime.getConfiguration().getErasure(), new ConcurrentHashMap<>());
+        new ErasureContext(
+            runtime.getConfiguration().getErasure(),
+            new ConcurrentHashMap<>(),
+            new RecordErrorMetrics(runtime.getMetrics()));
   }
 
   /** Attaches a store to {@code runtime}. */

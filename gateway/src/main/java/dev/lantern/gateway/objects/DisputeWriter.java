@@ -35,10 +35,14 @@ public final class DisputeWriter {
         .writeStringProperty("reason", formatLabel(notice.getReason(), "DISPUTE_REASON_"))
         .writeBooleanProperty(
             "is_charge_refundable", Disputes.getRefundableAmount(view.getState()) > 0)
-        .writeBooleanProperty("livemode", isLiveMode)
-        .writeStringProperty("payment_intent", PaymentIntentIds.formatId(view.getPayment()))
-        .writeName(Expansions.CHARGE);
-    if (expansions.containsField(Expansions.CHARGE)) {
+        .writeBooleanProperty("livemode", isLiveMode);
+    // Release 0.4.0 could expire the payment of a new dispute.
+    ObjectFields.writeNullableString(
+        json,
+        "payment_intent",
+        view.hasPayment() ? PaymentIntentIds.formatId(view.getPayment()) : "");
+    json.writeName(Expansions.CHARGE);
+    if (view.hasPayment() && expansions.containsField(Expansions.CHARGE)) {
       new ChargeWriter(isLiveMode).writeCharge(json, view, Expansions.NONE, null);
     } else {
       json.writeString(ObjectType.CHARGE.formatId(record.getPaymentReference()));

@@ -75,6 +75,11 @@ final class DecisionService {
 
   /** Passes the refusal, or an empty string, to {@code onApplied}. */
   void proposeDecision(ResolveException request, Consumer<String> onApplied) {
+    String refusal = operatorRemedies.checkExpiredResubmission(request);
+    if (!refusal.isEmpty()) {
+      onApplied.accept(refusal);
+      return;
+    }
     ByteString key = KeyEncodings.convertToUtf8(request.getIdempotencyKey());
     if (!key.isEmpty()) {
       proposedKeys.add(key);

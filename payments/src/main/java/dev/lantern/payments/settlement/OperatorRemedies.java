@@ -40,6 +40,9 @@ import java.util.function.Consumer;
  * repeated one succeeds without a further effect.
  */
 final class OperatorRemedies {
+  private static final String EXPIRED_RECORD_REFUSAL =
+      "its record has expired under erasure.retention";
+
   private final SettlementTables tables;
   private final ShardState shard;
   private final ExceptionTable exceptions;
@@ -256,9 +259,30 @@ final class OperatorRemedies {
     entries.forEach(ended -> voidResultApplier.accept(result.setEntry(ended).build()));
   }
 
+  /**
+   * Returns the refusal of a {@code command} that resubmits an expired record, or an empty string.
+   * A leader proposes no such command, because it halts a replica of release 0.4.0.
+   */
+  String checkExpiredResubmission(ResolveException command) {
+    return command.getAction() == Action.RESUBMIT
+            && command.getKey().getKind() == ExceptionKind.MISSING_FROM_REPORT
+            && exceptions.findException(command.getKey()) instanceof SettlementException exception
+            && exception.getRemedy() != Remedy.RESUBMITTED
+            && hasExpiredRecord(exception)
+        ? EXPIRED_RECORD_REFUSAL
+        : NO_REFUSAL;
+  }
+
+  private boolean hasExpiredRecord(SettlementException exception) {
+    return shard.findOperation(exception.getTransaction().getReference()) == null;
+  }
+
   private String resubmitTransaction(SettlementException exception) {
     if (exception.hasDisputeNotice()) {
       return new DisputeRecorder(tables).resubmitNotice(exception);
+    }
+    if (hasExpiredRecord(exception)) {
+      return EXPIRED_RECORD_REFUSAL;
     }
     tables
         .openBatches(exception.getKey().getAcquirer())

@@ -3,6 +3,7 @@ package dev.lantern.payments.shard;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.ClusterAcquirer;
 import dev.lantern.replication.proto.ClusterView;
@@ -30,6 +31,7 @@ final class AcquirerUsageTracker {
 
   private final AppliedState state;
   private final Proposer proposer;
+  private final RecordGuard guard;
   private final Map<Integer, AcquirerUsage> usageByShard;
   private final Set<String> routedAcquirers;
 
@@ -42,6 +44,7 @@ final class AcquirerUsageTracker {
   AcquirerUsageTracker(
       AppliedState state, PaymentShard.Environment environment, Proposer proposer) {
     this.proposer = proposer;
+    this.guard = new RecordGuard(environment.erasure().recordErrors());
     this.usageByShard = environment.usageByShard();
     this.state = state;
     this.routedAcquirers =
@@ -112,7 +115,11 @@ final class AcquirerUsageTracker {
     for (long sequence : sequences) {
       firstSequencesByAcquirer.put(acquirer, sequence);
       long reference = References.createReference(state.getShard(), sequence);
-      if (state.getOperations().getOperation(reference).getAcquirer().equals(acquirer)) {
+      Operation payment = state.findOperation(reference);
+      if (payment == null) {
+        // No request can capture it.
+        guard.reportError(new MissingRecordException(reference));
+      } else if (payment.getAcquirer().equals(acquirer)) {
         return Usage.NEEDED;
       }
     }

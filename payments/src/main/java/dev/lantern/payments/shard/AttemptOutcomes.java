@@ -2,6 +2,7 @@ package dev.lantern.payments.shard;
 
 import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.DecisionSource;
 import dev.lantern.payments.proto.Deferral;
@@ -95,7 +96,7 @@ final class AttemptOutcomes {
   /** Approves a deferred refund, of which the attempt with {@code reference} has been paid. */
   void adoptRefund(long reference, long transactionId, String transactionText) {
     Operation attempt = state.findOperation(reference);
-    if (attempt == null || attempt.getKind() != OperationKind.REFUND) {
+    if (attempt == null || attempt.getKind() != OperationKind.REFUND || hasExpiredParent(attempt)) {
       return;
     }
     Operation parent = getParent(attempt);
@@ -114,7 +115,9 @@ final class AttemptOutcomes {
   /** Returns false, unless it decided the pending capture that {@code reference} belongs to. */
   boolean decideCapture(long reference, boolean isApproved) {
     Operation attempt = state.findOperation(reference);
-    if (attempt == null || attempt.getKind() != OperationKind.CAPTURE) {
+    if (attempt == null
+        || attempt.getKind() != OperationKind.CAPTURE
+        || hasExpiredParent(attempt)) {
       return false;
     }
     Operation parent = getParent(attempt);
@@ -187,6 +190,15 @@ final class AttemptOutcomes {
 
   private static int countRejections(DeferralOrBuilder deferral) {
     return deferral.getFailedReferencesCount() - deferral.getVoidedCount();
+  }
+
+  /** An unsent attempt can outlive its final parent. Release 0.4.0 halts where this is true. */
+  private boolean hasExpiredParent(Operation attempt) {
+    return Attempts.hasParent(attempt)
+        && state
+                .getOperations()
+                .findUnexpiredOperation(References.getSequence(attempt.getParentReference()))
+            == null;
   }
 
   private Operation getParent(Operation attempt) {

@@ -28,6 +28,7 @@ final class AuthorizationExpirer {
   private final AppliedState state;
   private final Leadership leadership;
   private final Proposer proposer;
+  private final RecordGuard guard;
   private final TableKeys table;
   private Cancellable timer;
   private long oldestSequence;
@@ -39,7 +40,9 @@ final class AuthorizationExpirer {
       AppliedState state,
       Leadership leadership,
       Proposer proposer,
+      RecordGuard guard,
       TableKeys table) {
+    this.guard = guard;
     this.table = table;
     this.scheduler = scheduler;
     this.state = state;
@@ -90,7 +93,9 @@ final class AuthorizationExpirer {
       isComplete &=
           state
               .getStorage()
-              .tryRead(() -> proposeCancel(state.getOperations().getOperation(reference)));
+              .tryRead(
+                  guard.wrapTask(
+                      () -> proposeCancel(state.getOperations().getOperation(reference))));
     }
     if (!isComplete) {
       timer = scheduler.schedule(FETCH_INTERVAL_NANOS, this::startPass);

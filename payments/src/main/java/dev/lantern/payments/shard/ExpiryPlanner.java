@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
@@ -20,11 +21,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Decides which records of one segment outlive it. A payment's <em>family</em> is its
  * PaymentIntent's revisions, captures, cancellation, refunds and attempts. It expires as a whole,
- * with the segment of its newest record, so no record ever names one that is gone.
+ * with the segment of its newest record, so no record ever names one that is gone. A family does
+ * not name a failed capture or an unsent attempt, so those expire separately, and no later.
  */
 final class ExpiryPlanner {
   private static final int RECORDS_PER_STEP = 128;
@@ -36,6 +39,7 @@ final class ExpiryPlanner {
   private final Set<Long> unresolvedReferences;
   private final List<ByteString> retainedRecords = new ArrayList<>();
   private final Set<Long> deletedSequences = new TreeSet<>();
+  private final LongHashSet expiringReferences = new LongHashSet();
   private long nextSequence;
   private long expiredTimeMs;
   private int retainedBytes;
@@ -61,6 +65,11 @@ final class ExpiryPlanner {
 
   boolean isComplete() {
     return nextSequence == endSequence;
+  }
+
+  /** Returns whether the records that are planned so far expire {@code reference}. */
+  boolean isExpiring(long reference) {
+    return expiringReferences.contains(reference);
   }
 
   boolean hasFullCommand() {
@@ -123,6 +132,7 @@ final class ExpiryPlanner {
     }
     expiredTimeMs = Math.max(expiredTimeMs, Operations.getDecidedAtMs(operation) + 1);
     for (long reference : expiredReferences) {
+      expiringReferences.add(reference);
       long memberSequence = References.getSequence(reference);
       if (state.getStorage().hasLateRecord(memberSequence)
           || state.getStorage().findEntry(TableKeys.PAYMENT_STATE.createKey(memberSequence))
@@ -136,7 +146,8 @@ final class ExpiryPlanner {
   private Set<Long> findExpiredReferences(Operation operation) {
     OperationKind kind = operation.getKind();
     if (Revisions.hasContent(kind) || Operations.isFollowUp(kind)) {
-      return findExpiredFamily(operation);
+      Set<Long> family = findExpiredFamily(operation);
+      return family.isEmpty() ? findExpiredUnnamedRecords(operation) : family;
     }
     boolean isExpired =
         kind == OperationKind.KEY_CLAIM
@@ -151,6 +162,35 @@ final class ExpiryPlanner {
         && state.getLifecycle().getCustomers().getCardOwner(card.getReference()) == 0;
   }
 
+  /**
+   * Returns {@code member} if it is an attempt that its final operation does not name, or the
+   * failed capture that it belongs to, with its attempts. No later expiry of the family finds them.
+   */
+  private Set<Long> findExpiredUnnamedRecords(Operation member) {
+    Operation request =
+        Attempts.hasParent(member) ? state.findOperation(member.getParentReference()) : member;
+    Set<Long> references = new TreeSet<>();
+    if (request != null) {
+      if (request.getOutcome() == Outcome.PENDING) {
+        return Set.of();
+      }
+      references.add(request.getReference());
+      RecordDependencies.addAttempts(request, references);
+      references.remove(0L);
+    }
+    if (request == null || !references.contains(member.getReference())) {
+      references = Set.of(member.getReference());
+    } else if (request.getKind() != OperationKind.CAPTURE || !Operations.isUnsuccessful(request)) {
+      return Set.of();
+    }
+    return references.stream().anyMatch(this::isNewerOrUnresolved) ? Set.of() : references;
+  }
+
+  private boolean isNewerOrUnresolved(long reference) {
+    return References.getSequence(reference) >= endSequence
+        || unresolvedReferences.contains(reference);
+  }
+
   private Set<Long> findExpiredFamily(Operation member) {
     Set<Long> family = new TreeSet<>();
     List<Long> unread = new ArrayList<>(List.of(member.getReference()));
@@ -159,8 +199,7 @@ final class ExpiryPlanner {
       if (reference == 0 || !family.add(reference)) {
         continue;
       }
-      if (References.getSequence(reference) >= endSequence
-          || unresolvedReferences.contains(reference)) {
+      if (isNewerOrUnresolved(reference)) {
         return Set.of();
       }
       if (state.findOperation(reference) instanceof Operation operation) {

@@ -13,14 +13,17 @@ import dev.lantern.replication.shard.Leadership;
  * request, and gives up with 503 if the segment stays unreachable.
  */
 record FetchingLeadership(
-    Leadership delegate, SegmentInventory segments, RecordDependencies dependencies)
+    Leadership delegate,
+    SegmentInventory segments,
+    RecordDependencies dependencies,
+    RecordGuard guard)
     implements Leadership {
   @Override
   public <M extends Message> void registerHandler(M prototype, RequestHandler<M> handler) {
     delegate.registerHandler(
         prototype,
         (request, responder) ->
-            segments.runWhenReadable(() -> {
+            runRead(() -> {
               dependencies.requireRecords(request);
               handler.handleRequest(request, responder);
             }));
@@ -28,7 +31,11 @@ record FetchingLeadership(
 
   @Override
   public void confirmLeadership(Runnable onConfirmed) {
-    delegate.confirmLeadership(() -> segments.runWhenReadable(onConfirmed));
+    delegate.confirmLeadership(() -> runRead(onConfirmed));
+  }
+
+  private void runRead(Runnable task) {
+    segments.runWhenReadable(guard.wrapTask(task));
   }
 
   @Override

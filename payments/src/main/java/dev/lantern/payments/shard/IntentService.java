@@ -113,7 +113,9 @@ final class IntentService {
   private void serveFence(FindOperation query, Runnable onFenced, Runnable onRefused) {
     long keyHash = new KeyHash().hashKey(query.getMerchant(), query.getIdempotencyKey());
     KeySlot keySlot =
-        state.getOperations().probeKey(keyHash, query.getMerchant(), query.getIdempotencyKey());
+        state
+            .getOperations()
+            .probeUnexpiredKey(keyHash, query.getMerchant(), query.getIdempotencyKey());
     if (keySlot.operation() != null) {
       onFenced.run();
       return;
@@ -148,7 +150,8 @@ final class IntentService {
     KeySlot keySlot =
         state
             .getOperations()
-            .probeKey(begin.getKeyHash(), request.getMerchant(), request.getIdempotencyKey());
+            .probeUnexpiredKey(
+                begin.getKeyHash(), request.getMerchant(), request.getIdempotencyKey());
     Operation existing =
         keySlot.operation() == null ? findAdoptedAsUtf8(request) : keySlot.operation();
     if (existing != null) {
@@ -166,7 +169,7 @@ final class IntentService {
     ByteString key = KeyEncodings.convertToUtf8(request.getIdempotencyKey());
     long keyHash = new KeyHash().hashKey(request.getMerchant(), key);
     Operation operation =
-        state.getOperations().probeKey(keyHash, request.getMerchant(), key).operation();
+        state.getOperations().probeUnexpiredKey(keyHash, request.getMerchant(), key).operation();
     return operation != null && Operations.hasAdoptedKey(operation) ? operation : null;
   }
 

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
  * Runs one term's timers. A timer that reads a damaged block of a segment ends the term, and not
  * the process. It can have changed only the term's state, and the next term waits for the segment.
  */
-record LeaderScheduler(Scheduler delegate, Leadership leadership) implements Scheduler {
+record LeaderScheduler(Scheduler delegate, Leadership leadership, RecordGuard guard)
+    implements Scheduler {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderScheduler.class);
 
   @Override
@@ -58,7 +59,7 @@ record LeaderScheduler(Scheduler delegate, Leadership leadership) implements Sch
 
   private void runTask(Runnable task) {
     try {
-      task.run();
+      guard.runTask(task);
     } catch (MissingSegmentException e) {
       LOG.warn("Resigning term={}, because a timer needs history", leadership.getTerm(), e);
       leadership.resignTerm();

@@ -22,6 +22,7 @@ final class LostCancellationSearch {
   private final Leadership leadership;
   private final SettlementLeader settlement;
   private final AuthorizationExpirer expirer;
+  private final RecordGuard guard;
   private Cancellable timer = () -> {};
   private boolean isStopped;
 
@@ -33,7 +34,9 @@ final class LostCancellationSearch {
       AppliedState state,
       Leadership leadership,
       SettlementLeader settlement,
-      AuthorizationExpirer expirer) {
+      AuthorizationExpirer expirer,
+      RecordGuard guard) {
+    this.guard = guard;
     this.scheduler = scheduler;
     this.state = state;
     this.leadership = leadership;
@@ -75,8 +78,11 @@ final class LostCancellationSearch {
       }
       return;
     }
-    Operation payment = state.getOperations().getOperation(reference);
-    if (leadership.getClusterView().getRecoveryHold()) {
+    Operation payment = state.findOperation(reference);
+    if (payment == null) {
+      guard.reportError(new MissingRecordException(reference));
+      scheduleStep(0, sequence + 1);
+    } else if (leadership.getClusterView().getRecoveryHold()) {
       scheduleStep(POLL_INTERVAL_NANOS, sequence);
     } else if (settlement.isConfigured(payment.getAcquirer())) {
       settlement.inquireInBackground(

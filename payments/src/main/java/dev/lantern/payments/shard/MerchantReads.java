@@ -9,9 +9,15 @@ final class MerchantReads {
   private final MerchantReadQueue queue;
   private final OperationTable operations;
   private final SegmentInventory segments;
+  private final RecordGuard guard;
   private boolean isStopped;
 
-  MerchantReads(MerchantReadQueue queue, OperationTable operations, SegmentInventory segments) {
+  MerchantReads(
+      MerchantReadQueue queue,
+      OperationTable operations,
+      SegmentInventory segments,
+      RecordGuard guard) {
+    this.guard = guard;
     this.segments = segments;
     this.queue = queue;
     this.operations = operations;
@@ -36,7 +42,7 @@ final class MerchantReads {
   private long measureTask(Runnable task, LongSupplier byteCounter) {
     long startBytes = byteCounter.getAsLong();
     if (!isStopped) {
-      segments.runWhenReadable(task);
+      segments.runWhenReadable(guard.wrapTask(task));
     }
     return byteCounter.getAsLong() - startBytes;
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.erasure.ErasureTable;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
@@ -141,10 +142,25 @@ final class OperationTable {
   Operation getOperation(long reference) {
     Operation operation = findOperation(reference);
     if (operation == null) {
-      throw new IllegalStateException(
-          "shard=" + shard + " is corrupt: reference=" + reference + " has no record");
+      throw new MissingRecordException(reference);
     }
     return operation;
+  }
+
+  /**
+   * Returns whether {@code operation} is a follow-up or a dispute whose payment has expired.
+   * Release 0.4.0 left such records. Only a leader may use this, since commands still find them.
+   */
+  boolean hasExpiredPayment(Operation operation) {
+    long paymentReference = operation.getPaymentReference();
+    return (Operations.isFollowUp(operation.getKind()) || operation.hasDispute())
+        && References.getSequence(paymentReference) < storage.getExpiredEnd()
+        && findOperation(paymentReference) == null;
+  }
+
+  /** Returns whether a leader treats {@code operation} as expired. A dispute never expires. */
+  boolean isExpiredFollowUp(Operation operation) {
+    return !operation.hasDispute() && hasExpiredPayment(operation);
   }
 
   /** Returns the operation that an index names, or null if that has expired. */
@@ -167,6 +183,15 @@ final class OperationTable {
         return new KeySlot(slot, operation);
       }
     }
+  }
+
+  /** The same for a leader, to which the key of an expired follow-up is unused. */
+  KeySlot probeUnexpiredKey(long keyHash, int merchant, ByteString idempotencyKey) {
+    KeySlot keySlot = probeKey(keyHash, merchant, idempotencyKey);
+    while (keySlot.operation() instanceof Operation holder && isExpiredFollowUp(holder)) {
+      keySlot = probeKey(keySlot.slot() + 1, merchant, idempotencyKey);
+    }
+    return keySlot;
   }
 
   long assignReference() {

@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules of captures, cancellations and refunds, and the payment state that they change. An
@@ -364,6 +365,9 @@ final class PaymentLifecycle {
     if (!Operations.isFollowUp(operation.getKind()) && !operation.hasDispute()) {
       return view;
     }
+    if (operation.hasDispute() && operations.hasExpiredPayment(operation)) {
+      return view;
+    }
     Operation payment = operations.getOperation(operation.getPaymentReference());
     OperationView.Builder result = view.toBuilder().setPayment(payment);
     // A refund is admitted only after the capture is final.
@@ -387,6 +391,10 @@ final class PaymentLifecycle {
     }
     if (!view.hasState()) {
       return view;
+    }
+    if (operation.hasDispute() && !view.hasPayment()) {
+      PaymentState stored = findStoredState(operation.getPaymentReference());
+      return stored == null ? view : view.toBuilder().setState(stored).build();
     }
     PaymentState state = getState(view.hasPayment() ? view.getPayment() : operation);
     OperationView.Builder current = view.toBuilder().setState(state);
@@ -417,10 +425,13 @@ final class PaymentLifecycle {
   }
 
   PaymentState getState(Operation payment) {
-    byte[] value = storage.findEntry(createKey(TableKeys.PAYMENT_STATE, payment.getReference()));
-    return value == null
-        ? getStateAfter(payment)
-        : Records.parseValue(PaymentState.getDefaultInstance(), value);
+    PaymentState stored = findStoredState(payment.getReference());
+    return stored == null ? getStateAfter(payment) : stored;
+  }
+
+  private @Nullable PaymentState findStoredState(long paymentReference) {
+    byte[] value = storage.findEntry(createKey(TableKeys.PAYMENT_STATE, paymentReference));
+    return value == null ? null : Records.parseValue(PaymentState.getDefaultInstance(), value);
   }
 
   private static PaymentState getStateAfter(Operation operation) {

@@ -136,12 +136,18 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   public void applyEntry(LogPosition position, long epoch, List<ByteString> commands) {
     List<ShardCommand> decoded = decodeCommands(commands);
     prefetcher.prefetchIntents(decoded);
-    for (ShardCommand command : decoded) {
-      if (leader != null) {
-        leader.applyNextProposal(position.getIndex(), epoch);
-      } else {
-        state.applyCommand(position.getIndex(), epoch, command);
+    try {
+      for (ShardCommand command : decoded) {
+        if (leader != null) {
+          leader.applyNextProposal(position.getIndex(), epoch);
+        } else {
+          state.applyCommand(position.getIndex(), epoch, command);
+        }
       }
+    } catch (MissingRecordException e) {
+      // The command is half applied, so no RecordGuard among the callers may catch this.
+      throw new IllegalStateException(
+          "shard=" + state.getShard() + " is corrupt at index=" + position.getIndex(), e);
     }
     if (pendingTerm != null && !commands.isEmpty()) {
       leader = new PaymentShardLeader(environment, state, pendingTerm.gapRecorder());
@@ -180,7 +186,11 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   @Override
   public void startLeading(Leadership term) {
     Leadership leadership =
-        new FetchingLeadership(term, state.getStorage().getInventory(), dependencies);
+        new FetchingLeadership(
+            term,
+            state.getStorage().getInventory(),
+            dependencies,
+            new RecordGuard(environment.erasure().recordErrors()));
     Scheduler scheduler = environment.scheduler();
     GapRecorder gapRecorder = new GapRecorder(scheduler, state, leadership);
     // Entries are lost only between terms. No request or timer may act on the state before its gap.

@@ -41,6 +41,7 @@ final class PaymentShardLeader implements ShardLeader {
   private static final long REPORT_MARGIN_MS = 2_000;
 
   private final Scheduler scheduler;
+  private final RecordGuard guard;
   private final Topology topology;
   private final BulkReadQueue bulkReads;
   private final MerchantReads reads;
@@ -65,12 +66,17 @@ final class PaymentShardLeader implements ShardLeader {
 
   PaymentShardLeader(
       PaymentShard.Environment environment, AppliedState state, GapRecorder gapRecorder) {
-    this.scheduler = new LeaderScheduler(environment.scheduler(), gapRecorder.getLeadership());
+    this.guard = new RecordGuard(environment.erasure().recordErrors());
+    this.scheduler =
+        new LeaderScheduler(environment.scheduler(), gapRecorder.getLeadership(), guard);
     this.topology = environment.topology();
     this.bulkReads = environment.bulkReads();
     this.reads =
         new MerchantReads(
-            environment.merchantReads(), state.getOperations(), state.getStorage().getInventory());
+            environment.merchantReads(),
+            state.getOperations(),
+            state.getStorage().getInventory(),
+            guard);
     this.state = state;
     this.leadership = gapRecorder.getLeadership();
     this.gapRecorder = gapRecorder;
@@ -97,11 +103,13 @@ final class PaymentShardLeader implements ShardLeader {
             state.getOperations(), leadership, proposer, inDoubtTracker, intents, settlement);
     this.watchers = new DecisionWatchers(state.getOperations());
     this.expirer =
-        new AuthorizationExpirer(scheduler, state, leadership, proposer, TableKeys.UNCAPTURED);
+        new AuthorizationExpirer(
+            scheduler, state, leadership, proposer, guard, TableKeys.UNCAPTURED);
     this.earlyExpirer =
-        new AuthorizationExpirer(scheduler, state, leadership, proposer, TableKeys.EARLY_EXPIRY);
+        new AuthorizationExpirer(
+            scheduler, state, leadership, proposer, guard, TableKeys.EARLY_EXPIRY);
     this.cancellationSearch =
-        new LostCancellationSearch(scheduler, state, leadership, settlement, expirer);
+        new LostCancellationSearch(scheduler, state, leadership, settlement, expirer, guard);
     this.usageTracker = new AcquirerUsageTracker(state, environment, proposer);
     this.sealer = new SegmentSealer(scheduler, state, leadership, proposer);
     this.recordExpirer = new RecordExpirer(environment, state, leadership, proposer);
@@ -121,7 +129,7 @@ final class PaymentShardLeader implements ShardLeader {
     leadership.registerHandler(
         EraseData.getDefaultInstance(),
         new RedactionService(state, leadership, proposer, reads)::handleErase);
-    registerQueries(new QueryService(state, leadership, inDoubtTracker, reads));
+    registerQueries(new QueryService(state, leadership, inDoubtTracker, reads, guard));
   }
 
   @Override
@@ -138,7 +146,7 @@ final class PaymentShardLeader implements ShardLeader {
   public void submitBulkRead(Runnable read) {
     bulkReads.submitRead(() -> {
       if (!isStopped) {
-        state.getStorage().getInventory().runWhenReadable(read);
+        state.getStorage().getInventory().runWhenReadable(guard.wrapTask(read));
       }
     });
   }
@@ -163,7 +171,7 @@ final class PaymentShardLeader implements ShardLeader {
   void applyNextProposal(long journalIndex, long epoch) {
     Proposer.Proposal proposal = proposer.takeProposal();
     Operation operation = state.applyCommand(journalIndex, epoch, proposal.command());
-    proposal.callback().handleApplied(operation);
+    guard.runTask(() -> proposal.callback().handleApplied(operation));
     if (operation != null) {
       watchers.notifyIfDecided(operation.getReference());
     }

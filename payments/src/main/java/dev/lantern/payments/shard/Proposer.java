@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stamps and proposes one term's commands, and pairs each with its callback when it commits. */
@@ -26,6 +27,7 @@ final class Proposer {
   private final Scheduler scheduler;
   private final Leadership leadership;
   private final Queue<Proposal> proposals = new ArrayDeque<>();
+  private @Nullable Consumer<ShardCommand> observer;
   private long proposedCount;
   private long baseTimeMs;
   private long baseNanos;
@@ -43,9 +45,17 @@ final class Proposer {
             .setTimeMs(readJournalClock())
             .setFormatVersion(leadership.getClusterView().getFormatVersion())
             .build();
+    if (observer != null) {
+      observer.accept(command);
+    }
     proposedCount++;
     proposals.add(new Proposal(command, callback));
     leadership.proposeCommand(command.toByteString());
+  }
+
+  /** Passes each later proposal to {@code newObserver}, in place of the previous observer. */
+  void setObserver(@Nullable Consumer<ShardCommand> newObserver) {
+    observer = newObserver;
   }
 
   long getProposedCount() {

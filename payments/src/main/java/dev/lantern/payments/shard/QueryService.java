@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.EventBatch;
 import dev.lantern.payments.proto.FindOperation;
@@ -18,6 +19,7 @@ import dev.lantern.payments.proto.ReadEvents;
 import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class QueryService {
   private final Leadership leadership;
   private final InDoubtTracker inDoubtTracker;
   private final MerchantReads reads;
+  private final RecordGuard guard;
   private final TransactionReader transactions;
   private final KeyHash keyHash = new KeyHash();
 
@@ -36,7 +39,9 @@ final class QueryService {
       AppliedState state,
       Leadership leadership,
       InDoubtTracker inDoubtTracker,
-      MerchantReads reads) {
+      MerchantReads reads,
+      RecordGuard guard) {
+    this.guard = guard;
     this.reads = reads;
     this.state = state;
     this.leadership = leadership;
@@ -90,18 +95,45 @@ final class QueryService {
       if (query.getMaxBytes() > 0 && byteCount >= query.getMaxBytes()) {
         break;
       }
-      Operation operation = state.findOperation(reference);
-      if (operation != null) {
-        OperationView view =
-            query.getAsEvents()
-                ? createView(operation, true)
-                : createContentView(
-                    state.getLifecycle().getRevisions().findLatestRevision(operation), false);
+      if (findVisibleRecord(reference) instanceof Operation operation
+          && findListedView(query, operation) instanceof OperationView view) {
         page.addViews(view);
         byteCount += view.getSerializedSize();
       }
     }
     return page.build();
+  }
+
+  /** A read of no merchant serves the retries of all webhooks, so it omits an unreadable event. */
+  private @Nullable OperationView findListedView(ReadOperations query, Operation operation) {
+    if (!query.getAsEvents()) {
+      return createContentView(
+          state.getLifecycle().getRevisions().findLatestRevision(operation), false);
+    }
+    return query.getMerchant() == 0
+        ? findEventView(References.getSequence(operation.getReference()))
+        : createView(operation, true);
+  }
+
+  /** Returns null if the event has expired or is unreadable. */
+  private @Nullable OperationView findEventView(long sequence) {
+    OperationTable operations = state.getOperations();
+    try {
+      return operations.findUnexpiredOperation(sequence) instanceof Operation operation
+              && !operations.isExpiredFollowUp(operation)
+          ? createView(operation, true)
+          : null;
+    } catch (MissingRecordException e) {
+      guard.reportError(e);
+      return null;
+    }
+  }
+
+  private @Nullable Operation findVisibleRecord(long reference) {
+    Operation operation = state.findOperation(reference);
+    return operation == null || state.getOperations().isExpiredFollowUp(operation)
+        ? null
+        : operation;
   }
 
   /** Needs no confirmation: a stale leader returns a prefix of the same events. */
@@ -112,9 +144,7 @@ final class QueryService {
     for (long sequence : eventLog.readSequences(query.getFirstPosition(), query.getLimit())) {
       // An empty view belongs to no merchant, and keeps the positions of the others.
       OperationView event =
-          state.getOperations().findUnexpiredOperation(sequence) instanceof Operation operation
-              ? createView(operation, true)
-              : OperationView.getDefaultInstance();
+          Objects.requireNonNullElse(findEventView(sequence), OperationView.getDefaultInstance());
       batch.addViews(event);
       byteCount += event.getSerializedSize();
       if (byteCount >= MAX_EVENT_BATCH_BYTES) {
@@ -132,7 +162,7 @@ final class QueryService {
           ? findAdoptedOperation(holder)
           : holder;
     }
-    Operation operation = state.findOperation(query.getReference());
+    Operation operation = findVisibleRecord(query.getReference());
     if (operation == null || (merchant != 0 && !isVisibleTo(merchant, operation))) {
       return null;
     }
@@ -145,13 +175,13 @@ final class QueryService {
     long hash = keyHash.hashKey(query.getMerchant(), query.getIdempotencyKey());
     return state
         .getOperations()
-        .probeKey(hash, query.getMerchant(), query.getIdempotencyKey())
+        .probeUnexpiredKey(hash, query.getMerchant(), query.getIdempotencyKey())
         .operation();
   }
 
   /** Returns the operation of {@code claim} with its key, or null while its adoption is pending. */
   private @Nullable Operation findAdoptedOperation(Operation claim) {
-    Operation operation = state.findOperation(claim.getPaymentReference());
+    Operation operation = findVisibleRecord(claim.getPaymentReference());
     return operation != null && isVisibleTo(claim.getMerchant(), operation)
         ? operation.toBuilder().setIdempotencyKey(claim.getIdempotencyKey()).build()
         : null;
@@ -222,6 +252,9 @@ final class QueryService {
         isEvent
             ? state.getLifecycle().createResultView(operation)
             : state.getLifecycle().createCurrentView(operation);
+    if (operation.hasDispute() && !view.hasPayment()) {
+      guard.reportError(new MissingRecordException(operation.getPaymentReference()));
+    }
     OperationView.Builder result = view.toBuilder();
     transactions.addSettlement(result);
     if (view.hasCapture() && !isEvent) {

@@ -17,6 +17,7 @@ import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementImage;
 import dev.lantern.replication.shard.MissingSegmentException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +58,13 @@ record RecordDependencies(AppliedState state) {
     if (findMissingRecord(references) instanceof MissingSegmentException missing) {
       throw missing;
     }
+  }
+
+  /** Returns the references that {@code command} names, without their families. */
+  List<Long> listReferences(ShardCommand command) {
+    List<Long> references = new ArrayList<>(0);
+    addReferences(command, references);
+    return references;
   }
 
   /** Keeps the records of pending operations local, by reading them. */
@@ -160,14 +168,19 @@ record RecordDependencies(AppliedState state) {
     }
   }
 
-  void addRelatives(Operation operation, List<Long> references) {
-    references.add(operation.getPaymentReference());
-    references.add(operation.getParentReference());
+  /** Adds the attempts that {@code operation} names, and possibly 0. */
+  static void addAttempts(Operation operation, Collection<Long> references) {
     references.add(operation.getDeferral().getOpenReference());
     references.addAll(operation.getDeferral().getFailedReferencesList());
     references.add(operation.getDecision().getAttemptReference());
     references.add(operation.getDecision().getAdoptedReference());
     references.addAll(operation.getDecision().getFailedReferencesList());
+  }
+
+  void addRelatives(Operation operation, List<Long> references) {
+    references.add(operation.getPaymentReference());
+    references.add(operation.getParentReference());
+    addAttempts(operation, references);
     if (Operations.isPayment(operation.getKind())) {
       PaymentState payment = state.getLifecycle().getState(operation);
       references.add(payment.getCaptureReference());

@@ -79,25 +79,32 @@ final class RecordExpirer {
         new ExpiryPlanner(state, segment, cutoffMs),
         (command, continuation) -> {
           if (command.getIsLast()) {
+            // The second scan sees the effects of all earlier proposals.
+            ExpiryConflicts conflicts = new ExpiryConflicts(state, segment.getEndSequence());
+            proposer.setObserver(conflicts::recordProposal);
             proposeCommand(
                 ExpiryCommand.newBuilder()
                     .setEndSequence(segment.getEndSequence())
                     .setIsFirst(true),
-                () -> expireSegment(segment, cutoffMs));
+                () -> expireSegment(segment, cutoffMs, conflicts));
           } else {
             continuation.run();
           }
         });
   }
 
-  private void expireSegment(SealedSegment segment, long cutoffMs) {
+  private void expireSegment(SealedSegment segment, long cutoffMs, ExpiryConflicts conflicts) {
+    ExpiryPlanner planner = new ExpiryPlanner(state, segment, cutoffMs);
     runSteps(
-        new ExpiryPlanner(state, segment, cutoffMs),
+        planner,
         (command, continuation) -> {
           Optional<AuditCheckpoint> checkpoint = findCheckpoint(segment);
-          if (!canExpire() || checkpoint.isEmpty()) {
+          if (!canExpire() || checkpoint.isEmpty() || conflicts.hasConflict(planner::isExpiring)) {
             schedulePass();
             return;
+          }
+          if (command.getIsLast()) {
+            proposer.setObserver(null);
           }
           proposeCommand(
               command.setAuditSequence(checkpoint.get().getEndSequence()),
@@ -150,6 +157,7 @@ final class RecordExpirer {
   }
 
   private void schedulePass() {
+    proposer.setObserver(null);
     scheduleTask(periodNanos, this::startPass);
   }
 

@@ -11,9 +11,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.ErasureSettings;
+import dev.lantern.common.runtime.FormatVersions;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.DisputeNotice;
+import dev.lantern.payments.acquirer.proto.DisputeStatus;
+import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.payout.ShardCaller;
 import dev.lantern.payments.payout.StatementReader;
@@ -29,9 +35,12 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ReadEvents;
 import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.proto.StartAudit;
+import dev.lantern.payments.settlement.proto.RecordDisputes;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.replication.storage.SegmentFiles;
@@ -182,6 +191,101 @@ class RetentionTest {
   }
 
   @Test
+  void neverLeavesADisputeWithoutItsPaymentWheneverItArrives() {
+    Set<Boolean> outcomes = new HashSet<>();
+    for (int delayMs = 0; delayMs < 1_500; delayMs += 30) {
+      cluster = new SimulatedShards(1, 1, SETTINGS);
+      Operation sale = submit(createSale("sale", 500));
+      settleAndCheck();
+      setClockToDay(601);
+      cluster.changeLeaders("a-store", true);
+      cluster.runForSeconds(0.5 + delayMs / 1_000.0);
+
+      DisputeNotice notice = createNotice(sale);
+      cluster
+          .shards
+          .getFirst()
+          .getSettlement()
+          .proposeAction(
+              SettlementCommand.newBuilder()
+                  .setRecordDisputes(RecordDisputes.newBuilder().addNotices(notice))
+                  .build(),
+              shard -> shard.recordDispute("a", notice, false));
+      cluster.runForSeconds(10);
+
+      boolean isDisputed = !listViews(Listing.DISPUTES).isEmpty();
+      outcomes.add(isDisputed);
+      assertThat(exists(sale)).as("delayMs=%d", delayMs).isEqualTo(isDisputed);
+      // An abandoned expiry is repeated.
+      cluster.commitAction(
+          1,
+          shard -> assertThat(shard.getStorage().getExpiredEnd()).isGreaterThan(getSequence(sale)));
+    }
+    assertThat(outcomes).containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
+  void servesADisputeWhosePaymentAnEarlierReleaseExpired() {
+    List<Long> reportedReferences = new ArrayList<>();
+    cluster.recordErrors = (reference, _) -> reportedReferences.add(reference);
+    cluster.setFormatVersion(FormatVersions.FORMAT_4);
+    Operation sale = submit(createSale("sale", 500));
+    settleAndCheck();
+    cluster.commitAction(1, shard -> shard.recordDispute("a", createNotice(sale), false));
+    advanceToDay(601);
+    cluster.commitAction(1, shard -> shard.getStorage().deleteLateRecord(getSequence(sale)));
+
+    OperationView dispute = listViews(Listing.DISPUTES).getFirst();
+
+    assertThat(exists(sale)).isFalse();
+    assertThat(dispute.hasPayment()).isFalse();
+    assertThat(dispute.getState().getDisputesList())
+        .containsExactly(dispute.getOperation().getDispute());
+    assertThat(readEvents()).map(OperationView::hasOperation).containsExactly(false, true);
+    assertThat(reportedReferences).containsOnly(sale.getReference());
+    checkLedger();
+  }
+
+  @Test
+  void expiresAFailedCaptureNoLaterThanItsPayment() {
+    Operation payment = submit(createPayment(OperationKind.AUTHORIZATION, "payment", 500));
+    Operation capture = submitFailedCapture(payment);
+    settleAndCheck();
+    submit(createFollowUp(OperationKind.CANCEL, "cancel", payment, 0));
+    settleAndCheck();
+
+    advanceToDay(601);
+
+    assertThat(exists(payment)).isFalse();
+    cluster.commitAction(
+        1, shard -> assertThat(shard.findOperation(capture.getReference())).isNull());
+    checkLedger();
+  }
+
+  @Test
+  void treatsAFailedCaptureThatAnEarlierReleaseRetainedAsExpired() {
+    cluster.setFormatVersion(FormatVersions.FORMAT_4);
+    Operation payment = submit(createPayment(OperationKind.AUTHORIZATION, "payment", 500));
+    Operation capture = submitFailedCapture(payment);
+    submit(createFollowUp(OperationKind.CANCEL, "cancel", payment, 0));
+    settleAndCheck();
+    advanceToDay(601);
+    cluster.commitAction(
+        1,
+        shard -> shard.getStorage().replaceLateRecord(getSequence(capture), capture.toByteArray()));
+
+    assertThat(
+            cluster.submitOperation(createFollowUp(OperationKind.CAPTURE, "capture", payment, 0)))
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.PAYMENT_NOT_FOUND));
+    assertThat(exists(capture)).isFalse();
+    assertThat(cluster.findByKey("capture").hasOperation()).isFalse();
+    assertThat(readEvents()).isNotEmpty().noneMatch(OperationView::hasOperation);
+    Operation sale = submit(createSale("capture", 700));
+    assertThat(submit(createSale("capture", 700))).isEqualTo(sale);
+    assertThat(cluster.findByKey("capture").getOperation()).isEqualTo(sale);
+  }
+
+  @Test
   void waitsForSettlementAndForALedgerCheck() {
     Operation unsettled = submit(createSale("sale", 500));
     sealRecords();
@@ -225,6 +329,41 @@ class RetentionTest {
     cluster.changeLeaders("a-store", true);
     advanceToDay(10_000);
     assertThat(exists(sale)).isTrue();
+  }
+
+  private Operation submitFailedCapture(Operation payment) {
+    cluster.acquirers.nextStatus = () -> Status.DECLINED;
+    Operation capture = submit(createFollowUp(OperationKind.CAPTURE, "capture", payment, 0));
+    cluster.acquirers.nextStatus = () -> Status.APPROVED;
+    assertThat(capture.getOutcome()).isEqualTo(Outcome.DECLINED);
+    return capture;
+  }
+
+  private static DisputeNotice createNotice(Operation sale) {
+    return DisputeNotice.newBuilder()
+        .setId("dispute")
+        .setStatus(DisputeStatus.DISPUTE_STATUS_NEEDS_RESPONSE)
+        .setCharge(Transactions.toTransaction(sale))
+        .build();
+  }
+
+  private static long getSequence(Operation operation) {
+    return References.getSequence(operation.getReference());
+  }
+
+  private List<OperationView> listViews(Listing listing) {
+    return cluster
+        .listAllPages(
+            ListOperations.newBuilder().setMerchant(MERCHANT).addListings(listing).setLimit(10))
+        .getFirst()
+        .getViewsList();
+  }
+
+  private List<OperationView> readEvents() {
+    return cluster
+        .callLeader(
+            1, ReadEvents.newBuilder().setLimit(10).build(), EventBatch.getDefaultInstance())
+        .getViewsList();
   }
 
   private void settleAndCheck() {

@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import dev.lantern.common.config.ErasureSettings;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.RecordErrorListener;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
@@ -74,6 +75,7 @@ final class SimulatedShards {
   final List<Consumer<ShardState>> shardActions = new ArrayList<>();
   final ClusterSettings.Builder settings = ClusterSettings.newBuilder();
   private int formatVersion = ClusterFormat.CURRENT;
+  RecordErrorListener recordErrors = RecordErrorListener.FATAL;
   boolean isAtCapacity;
   boolean isRecoveryHold;
   boolean isDraining;
@@ -377,7 +379,10 @@ final class SimulatedShards {
         List.of(),
         loader,
         usageByShard,
-        new ErasureContext(erasureSettings, new HashMap<>()));
+        new ErasureContext(
+            erasureSettings,
+            new HashMap<>(),
+            (reference, cause) -> recordErrors.reportError(reference, cause)));
   }
 
   void publishView() {

@@ -9,6 +9,7 @@ import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationOrBuilder;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -39,6 +40,13 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   /** Voids the operation, or stores a tombstone if the shard does not know it. */
   void proposeVoid(long reference) {
     leader.proposeCommand(Int64Value.of(reference).toByteString(), () -> {});
+  }
+
+  /** Runs {@code action} as the effect of {@code command}, whose fields the shard can inspect. */
+  void proposeAction(SettlementCommand command, Consumer<ShardState> action) {
+    actions.add(action);
+    leader.proposeCommand(
+        Int64Value.of(actions.size()).toByteString().concat(command.toByteString()), () -> {});
   }
 
   void proposeSettlement() {

@@ -16,11 +16,11 @@ import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.shard.MissingRecordException;
 import dev.lantern.payments.shard.ShardState;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -244,14 +244,20 @@ final class BatchPages {
         acquirer, batchId, References.getSequence(line.getReference()));
   }
 
+  private Operation getOperation(long reference) {
+    Operation operation = shard.findOperation(reference);
+    if (operation == null) {
+      throw new MissingRecordException(reference);
+    }
+    return operation;
+  }
+
   private BatchPage.Owner toOwner(Operation operation) {
     Operation request =
-        Attempts.hasParent(operation)
-            ? Objects.requireNonNull(shard.findOperation(operation.getParentReference()))
-            : operation;
+        Attempts.hasParent(operation) ? getOperation(operation.getParentReference()) : operation;
     Operation payment =
         operation.getKind() == OperationKind.CAPTURE
-            ? Objects.requireNonNull(shard.findOperation(operation.getPaymentReference()))
+            ? getOperation(operation.getPaymentReference())
             : operation;
     return BatchPage.Owner.newBuilder()
         .setRootReference(payment.getRevision().getRootReference())
