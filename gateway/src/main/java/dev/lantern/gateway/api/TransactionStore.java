@@ -49,10 +49,24 @@ record TransactionStore(PaymentQueries queries, ApiFormat format, int paymentSha
       ReadTransactions.Builder request,
       BiConsumer<JsonGenerator, OperationView> writer) {
     request.getQueryBuilder().setMerchant(call.getMerchant().number());
+    if (isInPayoutShard(request.getQuery())) {
+      respondWithFinalPage(call, request.build(), writer);
+      return;
+    }
+    // Any item may become a cursor, so no other shard may later add a transaction before it.
+    queries.restrictToFinalEntries(
+        request.getQuery(),
+        call.guardCallback(
+            query -> respondWithFinalPage(call, request.setQuery(query).build(), writer)),
+        call::respondUnavailable);
+  }
+
+  private void respondWithFinalPage(
+      ApiCall call, ReadTransactions request, BiConsumer<JsonGenerator, OperationView> writer) {
     ListOperations query = request.getQuery();
     collectViews(
         call,
-        request.build(),
+        request,
         new ArrayList<>(),
         views -> {
           List<OperationView> items = views.subList(0, Math.min(query.getLimit(), views.size()));
@@ -71,7 +85,7 @@ record TransactionStore(PaymentQueries queries, ApiFormat format, int paymentSha
       List<OperationView> views,
       Consumer<List<OperationView>> onViews) {
     Map<Integer, ReadTransactions> requestsByShard = new TreeMap<>();
-    if (request.getQuery().getListingsList().equals(List.of(Listing.PAYOUT_EVENTS))) {
+    if (isInPayoutShard(request.getQuery())) {
       requestsByShard.put(getPayoutShard(call), request);
     } else {
       IntStream.rangeClosed(1, paymentShardCount)
@@ -91,6 +105,10 @@ record TransactionStore(PaymentQueries queries, ApiFormat format, int paymentSha
           }
         }),
         call::respondUnavailable);
+  }
+
+  private static boolean isInPayoutShard(ListOperations query) {
+    return query.getListingsList().equals(List.of(Listing.PAYOUT_EVENTS));
   }
 
   private int getPayoutShard(ApiCall call) {

@@ -111,6 +111,27 @@ public final class PaymentQueries {
    */
   public void listOperations(
       ListOperations query, Consumer<OperationPage> onPage, Runnable onTimeout) {
+    listFinalEntries(query, entries -> readPage(query, entries, onPage, onTimeout), onTimeout);
+  }
+
+  /**
+   * Returns {@code query} with an upper bound that includes each of its committed entries, and
+   * below which no shard can add one. Reads within that bound agree, however many requests they
+   * take.
+   */
+  public void restrictToFinalEntries(
+      ListOperations query, Consumer<ListOperations> onQuery, Runnable onTimeout) {
+    listFinalEntries(
+        query.toBuilder().setOldestFirst(false).setLimit(1).build(),
+        entries -> {
+          long newestTimeMs = entries.stream().mapToLong(ListCursor::getTimeMs).max().orElse(-1);
+          onQuery.accept(restrictEndTime(query, newestTimeMs + 1));
+        },
+        onTimeout);
+  }
+
+  private void listFinalEntries(
+      ListOperations query, Consumer<List<ListCursor>> onEntries, Runnable onTimeout) {
     callShards(
         query.getMerchant(),
         addressAllShards(query.toBuilder().clearMinJournalTimeMs().build()),
@@ -121,11 +142,8 @@ public final class PaymentQueries {
                 createFinalQueries(query, lists),
                 ListEntries.getDefaultInstance(),
                 finalLists ->
-                    readPage(
-                        query,
-                        mergeEntries(Stream.concat(lists.stream(), finalLists.stream())),
-                        onPage,
-                        onTimeout),
+                    onEntries.accept(
+                        mergeEntries(Stream.concat(lists.stream(), finalLists.stream()))),
                 onTimeout),
         onTimeout);
   }
@@ -220,10 +238,8 @@ public final class PaymentQueries {
         new PageAssembler(query, mergeEntries(lists.stream())).findNewestTimeMs();
     Map<Integer, ListOperations> queriesByShard = new TreeMap<>();
     long endTimeMs = Math.max(newestTimeMs.orElse(-1) + 1, query.getMinJournalTimeMs());
-    ListOperations.Builder finalQuery = query.toBuilder().setMinJournalTimeMs(endTimeMs);
-    if (!query.hasOlderThan() || query.getOlderThan().getTimeMs() >= endTimeMs) {
-      finalQuery.setOlderThan(ListCursor.newBuilder().setTimeMs(endTimeMs));
-    }
+    ListOperations.Builder finalQuery =
+        restrictEndTime(query, endTimeMs).toBuilder().setMinJournalTimeMs(endTimeMs);
     for (int shard = 1; shard <= lists.size(); shard++) {
       ListEntries list = lists.get(shard - 1);
       if (list.hasJournalTimeMs() && list.getJournalTimeMs() < endTimeMs) {
@@ -231,6 +247,12 @@ public final class PaymentQueries {
       }
     }
     return queriesByShard;
+  }
+
+  private static ListOperations restrictEndTime(ListOperations query, long endTimeMs) {
+    return query.hasOlderThan() && query.getOlderThan().getTimeMs() < endTimeMs
+        ? query
+        : query.toBuilder().setOlderThan(ListCursor.newBuilder().setTimeMs(endTimeMs)).build();
   }
 
   private static List<ListCursor> mergeEntries(Stream<ListEntries> lists) {

@@ -6,17 +6,23 @@ import static dev.lantern.payments.shard.SimulatedShards.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.payout.TransactionPages;
 import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.proto.ReadTransactions;
+import dev.lantern.payments.proto.TransactionPage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merchant polls a list with the newest item that it has seen as the cursor. */
@@ -30,10 +36,21 @@ final class ListPollingTest {
   @ParameterizedTest
   @CsvSource({"PAYMENTS, 0", "PAYMENTS, -1900", "PAYMENT_SUCCEEDED, 0", "PAYMENT_SUCCEEDED, 1900"})
   void skipsNothingAcrossLeaderChangesAndClockErrors(Listing listing, long clockErrorMillis) {
+    checkPolling(listing, clockErrorMillis, this::pollList);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -1900, 1900})
+  void skipsNoFilteredTransaction(long clockErrorMillis) {
+    checkPolling(Listing.PAYMENT_SUCCEEDED, clockErrorMillis, this::pollTransactions);
+  }
+
+  private void checkPolling(
+      Listing listing, long clockErrorMillis, Consumer<ListOperations.Builder> poller) {
     RandomGenerator random = cluster.world.getRandom();
     cluster.world.setLinkModel((_, _, _) -> new long[] {random.nextLong(40_000_000)});
     cluster.getProcess(STORES.getLast()).setWallClockErrorMillis(clockErrorMillis);
-    pollList(createQuery(listing).setOldestFirst(true));
+    poller.accept(createQuery(listing).setOldestFirst(true));
 
     for (int index = 0; index < PAYMENT_COUNT; index++) {
       var unused = cluster.startOperation(createSale("key" + index, 100));
@@ -136,6 +153,32 @@ final class ListPollingTest {
           pollList(query);
         },
         () -> pollList(query));
+  }
+
+  private void pollTransactions(ListOperations.Builder query) {
+    if (isPolling) {
+      cluster.queries.restrictToFinalEntries(
+          query.build(),
+          finalQuery -> readTransactions(query, finalQuery),
+          () -> pollTransactions(query));
+    }
+  }
+
+  private void readTransactions(ListOperations.Builder query, ListOperations finalQuery) {
+    ReadTransactions request =
+        ReadTransactions.newBuilder().setQuery(finalQuery).setCurrency("usd").build();
+    cluster.queries.callShards(
+        MERCHANT,
+        Map.of(1, request, 2, request, 3, request, 4, request),
+        TransactionPage.getDefaultInstance(),
+        pages -> {
+          for (OperationView view : TransactionPages.mergePages(request, pages).getViewsList()) {
+            polledReferences.add(view.getOperation().getReference());
+            query.setNewerThan(TransactionPages.getCursor(view));
+          }
+          pollTransactions(query);
+        },
+        () -> pollTransactions(query));
   }
 
   private List<Long> listNewest(ListOperations.Builder query) {
