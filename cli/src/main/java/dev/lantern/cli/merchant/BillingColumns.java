@@ -1,6 +1,7 @@
 package dev.lantern.cli.merchant;
 
 import dev.lantern.cli.merchant.CsvTable.Column;
+import dev.lantern.common.config.ConfigurationChecks;
 import dev.lantern.gateway.admin.payouts.BankDetails;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.Billing;
 import java.util.List;
@@ -10,18 +11,43 @@ import org.jspecify.annotations.Nullable;
 
 /** The CSV columns of a merchant's fee plan and bank account. */
 final class BillingColumns {
-  private static final Column FEE_PLAN = new Column(false, "fee_plan", "pricingplan");
+  private static final Column FEE_PLAN =
+      createColumn(
+          "\\b(plans?|fees?|pricing|tariff?)\\b|(fee|price)plan", "fee_plan", "pricingplan");
   private static final Column CURRENCY =
-      new Column(false, "account_currency", "currency", "payoutcurrency", "bankcurrency");
-  private static final Column HOLDER = new Column(false, "account_holder", "accountholdername");
-  private static final Column IBAN = new Column(false, "iban");
-  private static final Column BIC = new Column(false, "bic", "swift", "swiftcode", "swiftbic");
+      createColumn(
+          "currenc|\\b(ccy|curr?)\\b",
+          "account_currency",
+          "currency",
+          "currencycode",
+          "payoutcurrency",
+          "bankcurrency");
+  private static final Column HOLDER =
+      createColumn(
+          "\\b(account)?holder|beneficiar|payee|account ?(name|owner)|name on account",
+          "account_holder",
+          "accountholdername");
+  private static final Column IBAN = createColumn("iban", "iban", "ibannumber", "ibancode");
+  private static final Column BIC =
+      createColumn(
+          "\\bbic\\b|swift", "bic", "biccode", "bicswift", "swift", "swiftcode", "swiftbic");
   private static final Column ROUTING_NUMBER =
-      new Column(false, "routing_number", "aba", "abaroutingnumber");
+      createColumn(
+          "routing|\\b(aba|rtn|transit)\\b|(sort|bank) ?code",
+          "routing_number",
+          "aba",
+          "abaroutingnumber");
   private static final Column ACCOUNT_NUMBER =
-      new Column(false, "account_number", "bankaccountnumber");
+      createColumn(
+          "^(account|acct)$|(account|acct?) ?(no|nr|num|number)\\b|(bank|payout) ?(account|acct)",
+          "account_number",
+          "bankaccountnumber");
 
   private BillingColumns() {}
+
+  private static Column createColumn(String keywords, String... headings) {
+    return Column.ofOptional(SimilarHeadings.ofMoneyColumn(keywords), headings);
+  }
 
   static List<Column> appendTo(Column... columns) {
     return Stream.concat(
@@ -54,9 +80,25 @@ final class BillingColumns {
                   row.getCell(BIC),
                   routingNumber,
                   routingNumber.isEmpty() ? "" : row.getIdentifier(ACCOUNT_NUMBER)));
+    } else {
+      for (Column column : List.of(HOLDER, CURRENCY)) {
+        ConfigurationChecks.require(
+            row.getCell(column).isEmpty(),
+            column.getName()
+                + " has no effect without iban or routing_number; add one, or empty the cell");
+      }
+    }
+    if (!iban.isEmpty() && routingNumber.isEmpty() && row.hasColumn(ROUTING_NUMBER)) {
+      ConfigurationChecks.require(
+          keepSignificantDigits(iban).contains(keepSignificantDigits(row.getCell(ACCOUNT_NUMBER))),
+          "account_number is not part of iban; give only the account that is to be paid");
     }
     return plan.isEmpty() && accounts.isEmpty()
         ? null
         : new Billing(id, plan.isEmpty() ? null : plan, accounts);
+  }
+
+  private static String keepSignificantDigits(String text) {
+    return text.replaceAll("\\D", "").replaceFirst("^0+", "");
   }
 }

@@ -2,6 +2,7 @@ package dev.lantern.cli.merchant;
 
 import dev.lantern.cli.merchant.CsvTable.Column;
 import dev.lantern.cli.payout.BankOptions;
+import dev.lantern.common.OperationException;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.config.ConfigurationChecks;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi;
@@ -11,9 +12,11 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +27,10 @@ import picocli.CommandLine.Parameters;
 final class BillingCommands {
   private static final int MAX_ROW_COUNT = 3_000_000;
   private static final Column MERCHANT =
-      new Column(true, "merchant", "reference", "ref", "id", "merchantid", "merchantreference");
+      new Column(
+          true,
+          Stream.concat(Stream.of("merchant"), MerchantCsvReader.REFERENCE.headings().stream())
+              .toArray(String[]::new));
 
   private BillingCommands() {}
 
@@ -87,26 +93,38 @@ final class BillingCommands {
             ConfigurationChecks.require(
                 earlierValues.computeIfAbsent(name, _ -> value).equals(value),
                 "an earlier row has another " + name);
-    return CsvTable.parseRows(
-        text,
-        BillingColumns.appendTo(MERCHANT),
-        MAX_ROW_COUNT,
-        row -> {
-          String id =
-              merchantResolver.apply(
-                  MerchantAdminApi.requireText("merchant", row.getIdentifier(MERCHANT)));
-          Billing billing = BillingColumns.parseBilling(row, id, /* isBillingFile= */ true);
-          if (billing == null) {
-            throw new IllegalArgumentException("it has no fee_plan, iban or routing_number");
-          }
-          if (billing.feePlan() != null) {
-            requireSameValue.accept("fee_plan for " + id, billing.feePlan());
-          }
-          for (BankDetails account : billing.bankAccounts()) {
-            requireSameValue.accept(
-                ("account for " + id + " " + account.currency()).strip(), account);
-          }
-          return billing;
-        });
+    List<Optional<Billing>> rows =
+        CsvTable.parseRows(
+            text,
+            BillingColumns.appendTo(MERCHANT),
+            MAX_ROW_COUNT,
+            row -> {
+              String id =
+                  merchantResolver.apply(
+                      MerchantAdminApi.requireText("merchant", row.getIdentifier(MERCHANT)));
+              Billing billing = BillingColumns.parseBilling(row, id, /* isBillingFile= */ true);
+              if (billing == null) {
+                return Optional.empty();
+              }
+              if (billing.feePlan() != null) {
+                requireSameValue.accept("fee_plan for " + id, billing.feePlan());
+              }
+              for (BankDetails account : billing.bankAccounts()) {
+                requireSameValue.accept(
+                    ("account for " + id + " " + account.currency()).strip(), account);
+              }
+              return Optional.of(billing);
+            });
+    List<Billing> changes = rows.stream().flatMap(Optional::stream).toList();
+    if (changes.isEmpty()) {
+      throw new OperationException("no row has a fee_plan, iban or routing_number");
+    }
+    if (changes.size() < rows.size()) {
+      System.err.println(
+          "Skipped "
+              + (rows.size() - changes.size())
+              + " rows without fee_plan, iban or routing_number");
+    }
+    return changes;
   }
 }

@@ -7,9 +7,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,7 +30,6 @@ final class CsvTable {
 
   private static final int MAX_REPORTED_ERROR_COUNT = 20;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
-  private static final Pattern NON_LETTERS = Pattern.compile("[^a-z]");
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
   private static final Pattern WHITESPACE = Pattern.compile("[\\h\\v]+");
   private static final Pattern EXPONENT_NOTATION = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
@@ -41,10 +41,16 @@ final class CsvTable {
    * One column of a kind of file.
    *
    * @param headings its name and then its synonyms, which are compared by their letters alone
+   * @param similarHeadings the unknown headings that the file must not have
    */
-  record Column(boolean isRequired, List<String> headings) {
+  record Column(boolean isRequired, List<String> headings, SimilarHeadings similarHeadings) {
     Column(boolean isRequired, String... headings) {
-      this(isRequired, List.of(headings));
+      this(isRequired, List.of(headings), SimilarHeadings.NONE);
+    }
+
+    /** Returns an optional column. */
+    static Column ofOptional(SimilarHeadings similarHeadings, String... headings) {
+      return new Column(false, List.of(headings), similarHeadings);
     }
 
     String getName() {
@@ -52,12 +58,9 @@ final class CsvTable {
     }
 
     private boolean hasHeading(String cell) {
-      String letters = keepLetters(cell);
-      return headings.stream().anyMatch(heading -> keepLetters(heading).equals(letters));
-    }
-
-    private static String keepLetters(String text) {
-      return NON_LETTERS.matcher(text.toLowerCase(Locale.ROOT)).replaceAll("");
+      String letters = SimilarHeadings.keepLetters(cell);
+      return headings.stream()
+          .anyMatch(heading -> SimilarHeadings.keepLetters(heading).equals(letters));
     }
   }
 
@@ -101,6 +104,7 @@ final class CsvTable {
   private final char separator;
   private final boolean hasSpacedSeparators;
   private final Map<Column, Integer> indexesByColumn = new HashMap<>();
+  private final SortedSet<Integer> ignoredIndexes = new TreeSet<>();
 
   private CsvTable(CSVRecord header, char separator, String text, List<Column> columns) {
     this.hasSpacedSeparators = QUOTED_TEXT.matcher(text).replaceAll("x").contains(separator + " ");
@@ -116,12 +120,50 @@ final class CsvTable {
             "row %d: the headings '%s' and '%s' mean the same column; rename or remove one"
                 .formatted(header.getRecordNumber(), header.get(earlierIndex), header.get(index)));
       }
+      if (column == null && !normalizeSpace(heading).isEmpty()) {
+        ignoredIndexes.add(index);
+      }
+    }
+    ignoredIndexes.forEach(index -> rejectSimilarHeading(header.get(index), columns));
+  }
+
+  private void rejectSimilarHeading(String heading, List<Column> columns) {
+    for (Column column : columns) {
+      if (column
+          .similarHeadings()
+          .matchesHeading(heading, column.headings(), indexesByColumn.containsKey(column))) {
+        throw new OperationException(
+            ("nothing was imported; row %d: the unknown heading '%s' resembles '%s'; use that"
+                    + " heading, or remove the column")
+                .formatted(header.getRecordNumber(), normalizeSpace(heading), column.getName()));
+      }
+    }
+  }
+
+  /** A column without a heading counts as ignored only if it has a value. */
+  private void recordUnnamedColumns(CSVRecord record) {
+    for (int index = 0; index < Math.min(header.size(), record.size()); index++) {
+      if (header.get(index).isBlank() && !record.get(index).isBlank()) {
+        ignoredIndexes.add(index);
+      }
+    }
+  }
+
+  private void printIgnoredColumns() {
+    if (!ignoredIndexes.isEmpty()) {
+      System.err.println(
+          ignoredIndexes.stream()
+              .map(index ->
+                  header.get(index).isBlank()
+                      ? "column " + (index + 1) + " without a heading"
+                      : "'" + normalizeSpace(header.get(index)) + "'")
+              .collect(Collectors.joining(", ", "Ignored columns: ", "")));
     }
   }
 
   /**
    * Returns every row of {@code text}, or throws a message that names the bad rows: those for which
-   * {@code rowParser} throws IllegalArgumentException.
+   * {@code rowParser} throws IllegalArgumentException. Prints the ignored columns to stderr.
    */
   static <T> List<T> parseRows(
       String text, List<Column> columns, int maxRowCount, Function<Row, T> rowParser) {
@@ -182,6 +224,7 @@ final class CsvTable {
         try {
           if (!isEmptyFrom(record, 0) && !repeatsHeader(record)) {
             checkRecord(record);
+            recordUnnamedColumns(record);
             rows.add(rowParser.apply(new Row(record)));
           }
         } catch (IllegalArgumentException e) {
@@ -191,6 +234,7 @@ final class CsvTable {
     } catch (UncheckedIOException e) {
       errors.add("row " + (parser.getRecordNumber() + 1) + ": a quotation mark is never closed");
     }
+    printIgnoredColumns();
     if (!errors.isEmpty()) {
       throw new OperationException(
           "nothing was imported; rows with an error: "

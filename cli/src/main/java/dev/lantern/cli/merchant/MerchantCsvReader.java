@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the merchants to create from CSV. */
 final class MerchantCsvReader {
-  private static final Column REFERENCE =
+  static final Column REFERENCE =
       new Column(true, "reference", "ref", "id", "merchantid", "merchantreference", "externalid");
   private static final Column NAME =
       new Column(true, "name", "merchantname", "businessname", "companyname");
-  private static final Column EMAIL = new Column(false, "email", "emailaddress", "contactemail");
+  private static final Column EMAIL =
+      Column.ofOptional(
+          SimilarHeadings.ofKeywords("\\be ?mail"), "email", "emailaddress", "contactemail");
 
   /** One merchant. {@code rowNumber} counts from 1, as a spreadsheet does. */
   record Row(

@@ -22,18 +22,41 @@ final class ProfileCsvReader {
   private static final Column MERCHANT =
       new Column(
           true, "merchant", "reference", "ref", "merchantreference", "externalid", "account");
-  private static final Column ACQUIRER = new Column(false, "acquirer", "acquirername");
+  private static final Column ACQUIRER =
+      Column.ofOptional(SimilarHeadings.ofKeywords("acquirer"), "acquirer", "acquirername");
   private static final Column MERCHANT_ID =
-      new Column(false, "merchant_id", "mid", "acquirermerchantid", "cardacceptorid");
-  private static final Column TERMINAL_ID = new Column(false, "terminal_id", "tid", "terminal");
+      Column.ofOptional(
+          SimilarHeadings.ofMoneyColumn("\\bmid\\b|merchant ?(id|no|number)\\b|acceptor"),
+          "merchant_id",
+          "mid",
+          "acquirermerchantid",
+          "cardacceptorid");
+  private static final Column TERMINAL_ID =
+      Column.ofOptional(
+          SimilarHeadings.ofKeywords("\\btid\\b|terminal"), "terminal_id", "tid", "terminal");
   private static final Column CATEGORY =
-      new Column(false, "category", "mcc", "merchantcategory", "merchantcategorycode");
-  private static final Column DESCRIPTOR = new Column(false, "descriptor", "statementdescriptor");
-  private static final Column CITY = new Column(false, "city", "town");
-  private static final Column COUNTRY = new Column(false, "country", "countrycode");
+      Column.ofOptional(
+          SimilarHeadings.ofKeywords("\\bmcc\\b|categor"),
+          "category",
+          "mcc",
+          "merchantcategory",
+          "merchantcategorycode");
+  private static final Column DESCRIPTOR =
+      Column.ofOptional(
+          SimilarHeadings.ofKeywords("descriptor|statement"), "descriptor", "statementdescriptor");
+  private static final Column CITY =
+      Column.ofOptional(SimilarHeadings.ofKeywords("\\b(city|town)\\b"), "city", "town");
+  private static final Column COUNTRY =
+      Column.ofOptional(SimilarHeadings.ofKeywords("country"), "country", "countrycode");
   private static final Column POSTAL_CODE =
-      new Column(false, "postal_code", "postcode", "zip", "zipcode");
-  private static final Column ENTRY_MODE = new Column(false, "entry_mode");
+      Column.ofOptional(
+          SimilarHeadings.ofKeywords("postal|post ?code|\\bzip"),
+          "postal_code",
+          "postcode",
+          "zip",
+          "zipcode");
+  private static final Column ENTRY_MODE =
+      Column.ofOptional(SimilarHeadings.ofKeywords("\\bentry\\b"), "entry_mode");
 
   /** {@code merchant} is what the reader's resolver made of the cell. */
   record Row(@JsonIgnore long rowNumber, String merchant, MerchantProfile profile) {}

@@ -10,6 +10,9 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 
 /** Fee plans and bank accounts in CSV files. */
 final class BillingCommandsTest {
@@ -55,6 +58,64 @@ final class BillingCommandsTest {
         .hasMessageContaining("routing_number");
   }
 
+  @Test
+  void readsTheLongHeadingsOfAnIbanAndItsCurrency() {
+    String text =
+        "Merchant ID,Fee Plan,IBAN Number,Currency Code\nm1,,DE89370400440532013000,EUR\n";
+
+    assertThat(BillingCommands.parseChanges(text, UnaryOperator.identity()))
+        .flatMap(Billing::bankAccounts)
+        .containsExactly(new BankDetails("eur", "", "DE89370400440532013000", "", "", ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "New IBAN",
+        "IBNA",
+        "Plan",
+        "Curency",
+        "Ccy",
+        "RoutingNo",
+        "Acct No.",
+        "Beneficiary",
+        "Bank BIC"
+      })
+  void refusesAHeadingThatResemblesAColumn(String heading) {
+    String text = "id,name,iban," + heading + "\nm1,Ada,DE89370400440532013000,x\n";
+
+    assertThatThrownBy(() -> BillingCommands.parseChanges(text, UnaryOperator.identity()))
+        .hasMessageContaining("'" + heading + "' resembles");
+    assertThatThrownBy(() -> MerchantCsvReader.parseMerchants(text))
+        .hasMessageContaining("'" + heading + "' resembles");
+  }
+
+  @Test
+  @StdIo
+  void acceptsAMerchantFileAndPrintsWhatItIgnores(StdErr errors) {
+    String text = "External ID,Name,Account Manager,,,Fee Plan\nm1,Ada,Bo,,x,plus\nm2,Cy,Bo,,,\n";
+
+    assertThat(BillingCommands.parseChanges(text, UnaryOperator.identity()))
+        .containsExactly(new Billing("m1", "plus", List.of()));
+    assertThat(errors.capturedLines())
+        .contains(
+            "Ignored columns: 'Name', 'Account Manager', column 5 without a heading",
+            "Skipped 1 rows without fee_plan, iban or routing_number");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "account_holder, Ada, account_holder has no effect",
+    "currency, EUR, account_currency has no effect",
+    "iban, '', no row has a fee_plan"
+  })
+  void refusesAFileWhoseValuesWouldChangeNothing(String heading, String value, String cause) {
+    String text = "merchant," + heading + "\nm1," + value + "\n";
+
+    assertThatThrownBy(() -> BillingCommands.parseChanges(text, UnaryOperator.identity()))
+        .hasMessageContaining(cause);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -68,7 +129,7 @@ final class BillingCommandsTest {
         "m2,,,110000000,1.23457E+11, | rounded by the spreadsheet",
         "m2,,,,12345, | needs iban, or routing_number and account_number",
         "m2,,,,12345,plus | needs iban, or routing_number and account_number",
-        "m2,,,,, | no fee_plan, iban or routing_number",
+        "m2,DE89370400440532013000,,,12345, | account_number is not part of iban",
         "m1,,,110000000,99999, | an earlier row has another account for m1",
         "m1,,,,,basic | an earlier row has another fee_plan"
       })
