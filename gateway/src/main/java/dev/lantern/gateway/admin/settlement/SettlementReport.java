@@ -32,7 +32,7 @@ import org.apache.commons.csv.QuoteMode;
 
 /** Writes settled batches as CSV, with amounts in major units. */
 final class SettlementReport {
-  /** Quoting every cell keeps a semicolon from starting a cell where it is the separator. */
+  /** Quoting does not stop another separator, which {@link SpreadsheetCells} handles. */
   private static final CSVFormat FORMAT =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
 

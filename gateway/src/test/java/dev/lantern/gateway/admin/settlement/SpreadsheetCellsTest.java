@@ -15,9 +15,17 @@ class SpreadsheetCellsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"=1+1", "+1", "-1", "@SUM(A1)", "\t=1", " =1", "12345678901234567890"})
+  @ValueSource(strings = {"=1+1", "+1", "-1", "@SUM(A1)", " =1", "12345678901234567890"})
   void marksTextThatASpreadsheetWouldEvaluate(String text) {
     assertThat(SpreadsheetCells.formatText(text)).isEqualTo("'" + text);
+  }
+
+  @Test
+  void marksEachCellThatAnotherSeparatorWouldStart() {
+    assertThat(SpreadsheetCells.formatText("\t=1")).isEqualTo("'\t'=1");
+    assertThat(SpreadsheetCells.formatText("order;=1+1;7;a")).isEqualTo("order;'=1+1;'7;a");
+    assertThat(SpreadsheetCells.formatText("a;\"=1\n@b;")).isEqualTo("a;'\"=1\n'@b;'");
+    assertThat(SpreadsheetCells.formatText("")).isEmpty();
   }
 
   @Test
