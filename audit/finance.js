@@ -75,6 +75,14 @@ export class Finance {
       this.#recorder.cluster.runCommand("payout return", `${transfer.id} --reason AC04`);
     await Promise.all([enterReturn(), enterReturn()]);
     this.#appendLine("returns.jsonl", transfer);
+    // The return stops payouts to the implicit test account, until that is set and removed.
+    const accountNumber = FIRST_ACCOUNT_NUMBER + Number(transfer.merchant.slice("acct_".length));
+    for (const options of [
+      `--routing-number 110000000 --account-number ${accountNumber}`,
+      "--iban none",
+    ]) {
+      await this.#recorder.cluster.runCommand("merchant billing", `${transfer.merchant} ${options}`);
+    }
   }
 
   /** Has the acquirers decide the last disputes, pays every balance, and reads all merchants' books. */

@@ -48,29 +48,67 @@ public final class BankAccounts {
             account,
             (old, _) ->
                 old.toBuilder().clearReturnedPayoutId().build().equals(account) ? old : account));
-    return accountsByCurrency.values().stream()
-        .filter(account -> !account.getIban().isEmpty() || !account.getAccountNumber().isEmpty())
-        .toList();
+    return accountsByCurrency.values().stream().filter(BankAccounts::hasNumber).toList();
   }
 
+  /** Without returned_accounts, which format 5 introduces, the result is that of release 0.4.0. */
   static MerchantRecord applyChange(MerchantRecord merchant, BillingChange change) {
     MerchantBilling old = merchant.getBilling();
-    return merchant.toBuilder()
-        .setBilling(
-            MerchantBilling.newBuilder()
-                .setFeePlan(change.hasFeePlan() ? change.getFeePlan() : old.getFeePlan())
-                .addAllBankAccounts(
-                    applyChanges(old.getBankAccountsList(), change.getBankAccountsList()).stream()
-                        .map(account -> recordReturn(account, change.getReturnedAccount()))
-                        .toList()))
-        .build();
+    List<BankAccount> accounts =
+        applyChanges(old.getBankAccountsList(), change.getBankAccountsList());
+    MerchantBilling.Builder billing =
+        MerchantBilling.newBuilder()
+            .setFeePlan(change.hasFeePlan() ? change.getFeePlan() : old.getFeePlan());
+    for (BankAccount returned : old.getReturnedAccountsList()) {
+      boolean isRemoved =
+          isRemovedBy(change, old, returned) && !containsNumbers(accounts, returned);
+      if (!isRemoved && !hasSameNumbers(returned, change.getReturnedAccount())) {
+        billing.addReturnedAccounts(returned);
+      }
+    }
+    if (change.getRetainsReturnedAccount()) {
+      billing.addReturnedAccounts(change.getReturnedAccount());
+    }
+    for (BankAccount account : accounts) {
+      billing.addBankAccounts(
+          recordReturns(
+              recordReturns(account, List.of(change.getReturnedAccount())),
+              billing.getReturnedAccountsList()));
+    }
+    return merchant.toBuilder().setBilling(billing).build();
   }
 
-  private static BankAccount recordReturn(BankAccount account, BankAccount returned) {
-    return account.getIban().equals(returned.getIban())
-            && account.getRoutingNumber().equals(returned.getRoutingNumber())
-            && account.getAccountNumber().equals(returned.getAccountNumber())
-        ? account.toBuilder().setReturnedPayoutId(returned.getReturnedPayoutId()).build()
-        : account;
+  /** Gives {@code account} the payout id of the entry of {@code returned} that has its numbers. */
+  public static BankAccount recordReturns(BankAccount account, List<BankAccount> returned) {
+    for (BankAccount entry : returned) {
+      if (hasSameNumbers(account, entry)) {
+        return account.toBuilder().setReturnedPayoutId(entry.getReturnedPayoutId()).build();
+      }
+    }
+    return account;
+  }
+
+  private static boolean isRemovedBy(
+      BillingChange change, MerchantBilling old, BankAccount account) {
+    return change.getBankAccountsList().stream()
+        .filter(entry -> !hasNumber(entry))
+        .flatMap(removal ->
+            old.getBankAccountsList().stream()
+                .filter(entry -> entry.getCurrency().equals(removal.getCurrency())))
+        .anyMatch(entry -> hasSameNumbers(entry, account));
+  }
+
+  private static boolean containsNumbers(List<BankAccount> accounts, BankAccount account) {
+    return accounts.stream().anyMatch(entry -> hasSameNumbers(entry, account));
+  }
+
+  private static boolean hasNumber(BankAccount account) {
+    return !account.getIban().isEmpty() || !account.getAccountNumber().isEmpty();
+  }
+
+  private static boolean hasSameNumbers(BankAccount first, BankAccount second) {
+    return first.getIban().equals(second.getIban())
+        && first.getRoutingNumber().equals(second.getRoutingNumber())
+        && first.getAccountNumber().equals(second.getAccountNumber());
   }
 }

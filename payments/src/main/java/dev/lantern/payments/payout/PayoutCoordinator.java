@@ -56,10 +56,23 @@ public final class PayoutCoordinator implements PayoutCluster {
 
   private final ShardCaller shards;
   private final MerchantDirectory merchants;
+  private final Runnable directoryBarrier;
+  private final ReturnedAccounts returnedAccounts;
   private final boolean isSandbox;
 
-  /** In a sandbox, the operator and each merchant without a bank account have a test account. */
-  public PayoutCoordinator(ShardCaller shards, MerchantDirectory merchants, boolean isSandbox) {
+  /**
+   * In a sandbox, the operator and each merchant without a bank account have a test account.
+   *
+   * @param directoryBarrier returns once {@code merchants} has every change from before its call
+   */
+  public PayoutCoordinator(
+      ShardCaller shards,
+      MerchantDirectory merchants,
+      Runnable directoryBarrier,
+      ReturnedAccounts returnedAccounts,
+      boolean isSandbox) {
+    this.directoryBarrier = directoryBarrier;
+    this.returnedAccounts = returnedAccounts;
     this.shards = shards;
     this.merchants = merchants;
     this.isSandbox = isSandbox;
@@ -100,10 +113,17 @@ public final class PayoutCoordinator implements PayoutCluster {
       return carried.build();
     }
     PayoutRun run = state.getLastRun();
+    boolean hasFormat5 = returnedAccounts.format5Check().getAsBoolean();
+    directoryBarrier.run();
+    if (run.getId() != 0 && !run.getHasRetainedReturns()) {
+      returnedAccounts.restoreMarks(merchants, proposal.getId(), hasFormat5);
+    }
     if (proposal.getId() != run.getId()) {
-      run = startRun(proposal, state);
+      run = startRun(proposal.toBuilder().setHasRetainedReturns(hasFormat5).build(), state);
     }
     cutShards(run, NO_REPLAY);
+    // A return that the cut covers has marked its account before its posting.
+    directoryBarrier.run();
     Queue<Runnable> openSteps = new ArrayDeque<>();
     List<Merchant> page = merchants.listMerchants(0, MERCHANTS_PER_STEP);
     while (!page.isEmpty()) {
@@ -155,7 +175,8 @@ public final class PayoutCoordinator implements PayoutCluster {
   public void replayRun(RunRecord record) {
     int runId = record.getRun().getId();
     OptionalLong replayId = OptionalLong.of(record.getRecoveryId());
-    cutShards(record.getRun(), replayId);
+    // The recovery can also have lost the marks that preceded the run.
+    cutShards(record.getRun().toBuilder().clearHasRetainedReturns().build(), replayId);
     for (int start = 0; start < record.getOrdersCount(); start += MERCHANTS_PER_STEP) {
       int end = Math.min(record.getOrdersCount(), start + MERCHANTS_PER_STEP);
       startPosting(runId, record.getOrdersList().subList(start, end), replayId).run();
@@ -271,7 +292,10 @@ public final class PayoutCoordinator implements PayoutCluster {
     BankAccount account =
         BankAccounts.findAccount(details.getBilling().getBankAccountsList(), order.getCurrency());
     if (account == null && isSandbox) {
-      account = BankAccounts.createTestAccount(merchant.number(), "");
+      account =
+          BankAccounts.recordReturns(
+              BankAccounts.createTestAccount(merchant.number(), ""),
+              details.getBilling().getReturnedAccountsList());
     }
     if (merchant.isDisabled()) {
       carried.setDisabledCount(carried.getDisabledCount() + 1);

@@ -11,6 +11,7 @@ import dev.lantern.payments.payout.PayoutCoordinator;
 import dev.lantern.payments.payout.PayoutFiles;
 import dev.lantern.payments.payout.PayoutProcedure;
 import dev.lantern.payments.payout.PayoutProcedure.OpeningBalances;
+import dev.lantern.payments.payout.ReturnedAccounts;
 import dev.lantern.payments.payout.ShardCaller;
 import dev.lantern.payments.payout.TransactionPages;
 import dev.lantern.payments.proto.Adjustment;
@@ -53,6 +54,8 @@ final class PayoutFixture implements ShardCaller, PayoutFiles {
 
   final SimulatedShards cluster = new SimulatedShards(SHARD_COUNT);
   final MerchantDirectory directory = new MerchantDirectory();
+  final ReturnedAccounts returnedAccounts =
+      new ReturnedAccounts(this, cluster.shardClient::hasFormat5);
   final List<RunRecord> publishedRuns = new ArrayList<>();
   final List<String> messages = new ArrayList<>();
   final TreeMap<Integer, RunRecord> records = new TreeMap<>();
@@ -127,7 +130,7 @@ final class PayoutFixture implements ShardCaller, PayoutFiles {
   }
 
   PayoutCoordinator createCoordinator() {
-    return new PayoutCoordinator(this, directory, false);
+    return new PayoutCoordinator(this, directory, () -> {}, returnedAccounts, false);
   }
 
   /** Returns the amounts that the bank has transferred to {@code merchant}. */

@@ -25,7 +25,6 @@ import dev.lantern.payments.merchants.proto.MerchantCommand;
 import dev.lantern.payments.merchants.proto.RejectionReason;
 import dev.lantern.payments.payout.ShardCaller;
 import dev.lantern.payments.proto.BankAccount;
-import dev.lantern.payments.proto.Operation;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -61,24 +60,6 @@ record BillingRoutes(ShardCaller shards, AdminArchiveBarrier archive, MerchantDi
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
-  }
-
-  /** Stops runs from paying to the account of the returned {@code payout}, once for each payout. */
-  void suspendDestination(Operation payout) {
-    String payoutId = payout.getPosting().getSourceId();
-    MerchantCommand.Builder command =
-        MerchantCommand.newBuilder().setOperationId("return-" + payoutId);
-    command
-        .getChangeBillingBuilder()
-        .addMerchantsBuilder()
-        .setNumber(payout.getMerchant())
-        .setReturnedAccount(
-            payout.getPosting().getPayout().getDestination().toBuilder()
-                .setReturnedPayoutId(payoutId));
-    var unused =
-        shards
-            .startCall(Topology.SYSTEM_SHARD, command.build(), ChunkResult.getDefaultInstance())
-            .get();
   }
 
   private BillingSettings readSettings() {

@@ -21,6 +21,7 @@ import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.payout.PayoutCoordinator;
+import dev.lantern.payments.payout.ReturnedAccounts;
 import dev.lantern.payments.payout.ShardCaller;
 import dev.lantern.payments.proto.Adjustment;
 import dev.lantern.payments.proto.FindPayout;
@@ -37,6 +38,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -50,6 +52,7 @@ public final class PayoutRoutes {
   private final MerchantDirectory directory;
   private final AdminArchiveBarrier archive;
   private final BillingRoutes billing;
+  private final ReturnedAccounts returnedAccounts;
   private final PayoutCoordinator coordinator;
 
   /** Uses {@code shardClient} on its own {@code loop}. */
@@ -62,7 +65,16 @@ public final class PayoutRoutes {
     this.directory = directory;
     this.archive = new AdminArchiveBarrier(loop, shardClient);
     this.billing = new BillingRoutes(shards, archive, directory);
-    this.coordinator = new PayoutCoordinator(shards, directory, configuration.sandbox());
+    this.returnedAccounts =
+        new ReturnedAccounts(
+            shards, () -> CompletableFuture.supplyAsync(shardClient::hasFormat5, loop).join());
+    this.coordinator =
+        new PayoutCoordinator(
+            shards,
+            directory,
+            billing::awaitCurrentDirectory,
+            returnedAccounts,
+            configuration.sandbox());
   }
 
   public void addRoutes(AdminServer server) {
@@ -101,7 +113,6 @@ public final class PayoutRoutes {
   private EncodedMessage executeRun(AdminRequest request) throws IOException {
     PayoutRun proposal = readMessage(request, PayoutRun.getDefaultInstance());
     LOG.info("Executing payout run={} client={}", proposal.getId(), request.getClientAddress());
-    billing.awaitCurrentDirectory();
     return EncodedMessage.fromMessage(coordinator.executeRun(proposal));
   }
 
@@ -170,9 +181,7 @@ public final class PayoutRoutes {
             .getView()
             .getOperation();
     // This precedes the posting, so that no run finds the amount beside a usable account.
-    if (payout.getPosting().getPayout().hasDestination()) {
-      billing.suspendDestination(payout);
-    }
+    returnedAccounts.markDestination(merchant, payout.getPosting());
     PayoutStatus status =
         submitCommand(merchant, PayoutCommand.newBuilder().setPayoutReturn(payoutReturn));
     if (!status.hasOperation()) {
