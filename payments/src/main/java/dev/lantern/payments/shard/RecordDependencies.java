@@ -5,6 +5,7 @@ import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.PaymentState;
 import dev.lantern.payments.proto.PayoutCommand;
 import dev.lantern.payments.proto.PayoutKey;
@@ -115,8 +116,10 @@ record RecordDependencies(AppliedState state) {
     }
   }
 
+  /** A customer's change reads only the copies in the general table. */
   private static void addIntentReferences(Operation request, List<Long> references) {
-    if (request.getPaymentReference() != 0 || request.getParentReference() != 0) {
+    if (request.getKind() != OperationKind.CUSTOMER_CHANGE
+        && (request.getPaymentReference() != 0 || request.getParentReference() != 0)) {
       references.add(request.getPaymentReference());
       references.add(request.getParentReference());
     }

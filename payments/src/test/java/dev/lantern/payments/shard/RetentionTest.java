@@ -27,6 +27,7 @@ import dev.lantern.payments.proto.AuditReport;
 import dev.lantern.payments.proto.AuditScope;
 import dev.lantern.payments.proto.AuditStarted;
 import dev.lantern.payments.proto.Balance;
+import dev.lantern.payments.proto.CustomerChange;
 import dev.lantern.payments.proto.EventBatch;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.ListOperations;
@@ -283,6 +284,32 @@ class RetentionTest {
     Operation sale = submit(createSale("capture", 700));
     assertThat(submit(createSale("capture", 700))).isEqualTo(sale);
     assertThat(cluster.findByKey("capture").getOperation()).isEqualTo(sale);
+  }
+
+  @Test
+  void changesACustomerWhoseSegmentIsUnreachable() {
+    Operation customer =
+        submit(
+            createPayment(OperationKind.CUSTOMER_CHANGE, "customer", 0).toBuilder()
+                .setCustomerChange(
+                    CustomerChange.newBuilder().setType(CustomerChange.Type.CUSTOMER_CREATED))
+                .build());
+    sealRecords();
+    List<String> files = listSegmentNames();
+    files.forEach(cluster.shards.getFirst().getStorage("b-store").getSegmentFiles()::deleteFile);
+    cluster.shards.getFirst().restartFollower();
+    cluster.changeLeaders("b-store", true);
+
+    Operation save =
+        submit(
+            createPayment(OperationKind.CUSTOMER_CHANGE, "save", 0).toBuilder()
+                .setPaymentReference(customer.getReference())
+                .setCustomerChange(
+                    CustomerChange.newBuilder().setType(CustomerChange.Type.SAVE_REQUESTED))
+                .build());
+
+    assertThat(files).isNotEmpty();
+    assertThat(save.getOutcome()).isEqualTo(Outcome.APPROVED);
   }
 
   @Test
