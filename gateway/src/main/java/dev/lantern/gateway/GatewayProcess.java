@@ -51,6 +51,7 @@ public final class GatewayProcess {
 
   private final List<GatewayWorker> workers = new CopyOnWriteArrayList<>();
   private final LoopExclusions loopExclusions = new LoopExclusions();
+  private final CardKeyWatcher cardKeys;
   private final ApiSettings apiSettings;
   private final MerchantPort port;
   private final GatewayMetrics metrics;
@@ -84,10 +85,11 @@ public final class GatewayProcess {
             Role.GATEWAY,
             "Responses that this gateway produced, by HTTP status");
     ClusterConfiguration configuration = runtime.getConfiguration();
+    cardKeys = CardKeyWatcher.start(runtime.getSecrets());
     apiSettings =
         new ApiSettings(
             new MerchantDirectory(),
-            CardKeyWatcher.start(runtime.getSecrets()),
+            cardKeys,
             runtime.getSecrets().deriveKey(RequestFingerprinter.KEY_PURPOSE),
             configuration.paymentShardCount(),
             !configuration.sandbox());
@@ -235,6 +237,7 @@ public final class GatewayProcess {
 
     @Override
     public void updateView(ClusterView view) {
+      cardKeys.updateClusterKeys(LocalSettings.readClusterKeys(view));
       workers.forEach(worker -> worker.getLoop().execute(() -> worker.updateView(view)));
     }
 

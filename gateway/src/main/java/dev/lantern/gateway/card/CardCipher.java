@@ -116,6 +116,27 @@ public final class CardCipher {
     return decryptor.doFinal(message, HEADER_BYTES, message.length - HEADER_BYTES);
   }
 
+  /**
+   * Returns whether {@code encrypted}, which was stored in {@code epoch}, can never be decrypted,
+   * because an operator has declared its key lost.
+   */
+  public boolean hasForgottenKey(ByteString encrypted, long epoch) {
+    if (encrypted.size() < HEADER_BYTES
+        || encrypted.byteAt(0) != VERSION
+        || !keyRingSupplier
+            .get()
+            .isKeyForgotten(
+                encrypted.asReadOnlyByteBuffer().slice().getChar(KEY_ID_OFFSET), epoch)) {
+      return false;
+    }
+    try {
+      var _ = decryptBytes(encrypted);
+      return false;
+    } catch (GeneralSecurityException _) {
+      return true;
+    }
+  }
+
   private Subkey getCurrentSubkey() throws GeneralSecurityException {
     CardKeyRing keyRing = keyRingSupplier.get();
     int keyId = keyRing.activeKeyId();

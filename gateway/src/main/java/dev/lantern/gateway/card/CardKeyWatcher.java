@@ -2,6 +2,7 @@ package dev.lantern.gateway.card;
 
 import dev.lantern.common.OperationException;
 import dev.lantern.common.security.CardKeyRing;
+import dev.lantern.common.security.ClusterCardKeys;
 import dev.lantern.common.security.Secrets;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -34,19 +35,28 @@ public final class CardKeyWatcher implements Supplier<CardKeyRing> {
     return keyRing;
   }
 
+  /** Callable from any thread. */
+  public synchronized void updateClusterKeys(ClusterCardKeys clusterKeys) {
+    keyRing = keyRing.withClusterKeys(clusterKeys);
+  }
+
+  private synchronized void updateKeys(CardKeyRing loadedRing) {
+    CardKeyRing newRing = loadedRing.withClusterKeys(keyRing.clusterKeys());
+    if (!newRing.equals(keyRing)) {
+      LOGGER.info(
+          "Loaded card keys: activeKeyId={} keyIds={}",
+          newRing.activeKeyId(),
+          newRing.keysById().keySet());
+      keyRing = newRing;
+    }
+  }
+
   private void refreshPeriodically() {
     boolean isFailing = false;
     while (true) {
       LockSupport.parkNanos(REFRESH_PERIOD.toNanos());
       try {
-        CardKeyRing newRing = secrets.readCardKeys();
-        if (!newRing.equals(keyRing)) {
-          LOGGER.info(
-              "Loaded card keys: activeKeyId={} keyIds={}",
-              newRing.activeKeyId(),
-              newRing.keysById().keySet());
-          keyRing = newRing;
-        }
+        updateKeys(secrets.readCardKeys());
         isFailing = false;
       } catch (OperationException e) {
         if (!isFailing) {

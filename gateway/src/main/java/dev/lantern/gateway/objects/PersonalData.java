@@ -15,7 +15,7 @@ import java.security.GeneralSecurityException;
 
 /**
  * Converts the content of a CUSTOMER_CHANGE to and from the ciphertext that shards store. Content
- * that was erased reads as empty. Belongs to one thread.
+ * that was erased, or whose key is forgotten, reads as empty. Belongs to one thread.
  */
 public final class PersonalData {
   private final CardCipher cipher;
@@ -38,7 +38,7 @@ public final class PersonalData {
 
   /** An erased change still has the card's id and brand. */
   public SavedCard readCard(Operation change) {
-    if (!change.getEncryptedCard().isEmpty()) {
+    if (!isErased(change)) {
       return decryptContent(change, SavedCard.getDefaultInstance());
     }
     PaymentMethodDetails.Builder identity =
@@ -57,8 +57,13 @@ public final class PersonalData {
     return decryptContent(change, SetupDetails.getDefaultInstance());
   }
 
+  private boolean isErased(Operation change) {
+    return change.getEncryptedCard().isEmpty()
+        || cipher.hasForgottenKey(change.getEncryptedCard(), change.getIntentEpoch());
+  }
+
   private <M extends Message> M decryptContent(Operation change, M prototype) {
-    if (change.getEncryptedCard().isEmpty()) {
+    if (isErased(change)) {
       return prototype;
     }
     try {

@@ -2,7 +2,9 @@ package dev.lantern.gateway.webhook;
 
 import dev.lantern.common.JsonDocuments;
 import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.common.node.RecordErrorMetrics;
 import dev.lantern.common.runtime.Cancellable;
+import dev.lantern.common.runtime.RecordErrorListener;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.security.CardKeyRing;
 import dev.lantern.gateway.card.CardCipher;
@@ -14,6 +16,7 @@ import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Locale;
@@ -30,11 +33,21 @@ public final class HttpWebhookSender implements WebhookSender {
   private final EventWriter writer;
   private final WebhookClient client;
   private final Counter requestCounter;
+  private final RecordErrorListener recordErrors;
 
   /** Creates the gateway's only sender, whose results run on {@code loop}. */
   public HttpWebhookSender(
       NodeRuntime runtime, Scheduler loop, WebhookSigner signer, Supplier<CardKeyRing> cardKeys) {
-    boolean isLiveMode = !runtime.getConfiguration().sandbox();
+    this(!runtime.getConfiguration().sandbox(), runtime.getMetrics(), loop, signer, cardKeys);
+  }
+
+  HttpWebhookSender(
+      boolean isLiveMode,
+      PrometheusRegistry metrics,
+      Scheduler loop,
+      WebhookSigner signer,
+      Supplier<CardKeyRing> cardKeys) {
+    this.recordErrors = new RecordErrorMetrics(metrics);
     this.loop = loop;
     this.signer = signer;
     this.writer = new EventWriter(isLiveMode, new PersonalData(new CardCipher(cardKeys)));
@@ -46,7 +59,7 @@ public final class HttpWebhookSender implements WebhookSender {
             .name("lantern_webhook_requests_total")
             .help("Webhook requests, by result: acknowledged, rejected, unreachable or canceled.")
             .labelNames("result")
-            .register(runtime.getMetrics());
+            .register(metrics);
   }
 
   @Override
@@ -69,9 +82,16 @@ public final class HttpWebhookSender implements WebhookSender {
 
   /** Runs on the client's thread: on the loop, a batch of events would delay its payments. */
   private CompletableFuture<Result> postEvent(WebhookEndpoint endpoint, Event event) {
-    byte[] body =
-        JsonDocuments.renderDocument(
-            json -> writer.writeEvent(json, event, endpoint.getApiVersion()));
+    byte[] body;
+    try {
+      body =
+          JsonDocuments.renderDocument(
+              json -> writer.writeEvent(json, event, endpoint.getApiVersion()));
+    } catch (RuntimeException e) {
+      // The event is retried with a backoff. UNREACHABLE would delay the endpoint's other events.
+      recordErrors.reportError(event.getOperation().getReference(), e);
+      return CompletableFuture.completedFuture(Result.REJECTED);
+    }
     long unixSeconds = TimeUnit.MILLISECONDS.toSeconds(loop.getWallClockMillis());
     return client.postJson(endpoint.getUrl(), signer.signBody(endpoint, body, unixSeconds), body);
   }

@@ -5,13 +5,22 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.security.CardKeyRing;
+import dev.lantern.common.security.ClusterCardKeys;
 import dev.lantern.replication.proto.AcquirerIdentity;
+import dev.lantern.replication.proto.ClusterSettings;
+import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Describes the settings and keys that a node runs with. */
 public final class LocalSettings {
+  private static final Pattern CARD_KEY_NAME = Pattern.compile("card-keys/(\\d+)\\.key");
+
   private LocalSettings() {}
 
   /** Returns the settings that every gateway, store and log replica has. */
@@ -50,6 +59,24 @@ public final class LocalSettings {
         .checkValuesById()
         .forEach((keyId, value) -> settings.putGatewayValues(formatCardKeyName(keyId), value));
     return settings.build();
+  }
+
+  /** Rebuilt witnesses learn the recorded keys from shard 0 during their recovery hold. */
+  public static ClusterCardKeys readClusterKeys(ClusterView view) {
+    ClusterSettings settings = view.getSettings();
+    if (view.getRecoveryHold() && !settings.getReplacesStoredValues()) {
+      return ClusterCardKeys.UNKNOWN;
+    }
+    Map<Integer, String> checkValuesById = new HashMap<>();
+    settings
+        .getGatewayValuesMap()
+        .forEach((name, value) -> {
+          Matcher matcher = CARD_KEY_NAME.matcher(name);
+          if (matcher.matches()) {
+            checkValuesById.put(Integer.parseInt(matcher.group(1)), value);
+          }
+        });
+    return new ClusterCardKeys(checkValuesById, settings.getForgetEpoch());
   }
 
   private static String formatCardKeyName(int keyId) {

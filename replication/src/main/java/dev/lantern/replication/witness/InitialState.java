@@ -74,7 +74,8 @@ public final class InitialState {
         .setRecoveryId(firstNumber + rebuild.getTimeMillis())
         .setRecoveryHold(true)
         .getSettingsBuilder()
-        .setReplacesStoredValues(rebuild.getCommand().getForgetsKeys());
+        .setReplacesStoredValues(rebuild.getCommand().getForgetsKeys())
+        .setForgetEpoch(rebuild.getCommand().getForgetsKeys() ? epoch : 0);
     for (ShardConfiguration.Builder shard : state.getViewBuilder().getShardsBuilderList()) {
       shard
           .setEpoch(epoch)
