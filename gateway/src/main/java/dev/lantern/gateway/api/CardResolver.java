@@ -131,6 +131,10 @@ final class CardResolver {
     if (!CustomerChanges.isAttachedCard(records.getCard())) {
       throw SavedCards.createDetachedError();
     }
+    // Release 0.4.0 attached cards after their redaction.
+    if (card.getMethod().getIsRedacted()) {
+      throw StoredCards.createErasedError();
+    }
     return new UsableCard(
         StoredCards.toParameters(card.getNumber(), card.getMethod()),
         card.getNetworkTransactionId(),
@@ -145,10 +149,8 @@ final class CardResolver {
       throw SavedCards.createSingleUseError();
     }
     List<UnconfirmedRead> reads = new ArrayList<>(customerReads);
-    // A binding never changes.
-    if (card.ownerReference() == 0) {
-      reads.add(new UnconfirmedRead(card.getReference(), card.term()));
-    }
+    // A later leader can have bound or erased the card.
+    reads.add(new UnconfirmedRead(card.getReference(), card.term()));
     return new UsableCard(cards.decryptCard(card), "", card.ownerReference() != 0, reads);
   }
 }

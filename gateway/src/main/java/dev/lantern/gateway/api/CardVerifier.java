@@ -48,37 +48,61 @@ final class CardVerifier {
     if (newCard == null) {
       return CompletableFuture.completedFuture(new RequestCard(id, ""));
     }
-    StoredCards cards = services.cards();
+    return cvcs.keepCvc(merchant, services.cards().addIdentity(merchant, newCard))
+        .thenCompose(method -> commitHolder(request, method))
+        .thenApply(stored ->
+            new RequestCard(
+                new ObjectId(id.type(), PaymentMethodIds.formatId(stored), id.parameterName()),
+                newCard.card().cvc()));
+  }
+
+  private CompletableFuture<PaymentMethodDetails> commitHolder(
+      OperationRequest request, CardParameters method) {
+    Merchant merchant = request.call().getMerchant();
+    PaymentMethodDetails details = method.details();
     return services
         .store()
         .submitStep(
             merchant,
-            cards.createHolder(cards.addIdentity(merchant, newCard)),
+            services.cards().createHolder(request.call(), method),
             services.calls().createStepName(request, "card"))
         .thenApply(holder -> {
-          String storedId =
-              PaymentMethodIds.formatId(StoredCards.describeCard(holder, 0, 0).method());
-          return new RequestCard(
-              new ObjectId(id.type(), storedId, id.parameterName()), newCard.card().cvc());
+          PaymentMethodDetails stored = StoredCards.describeCard(holder, 0, 0).method();
+          // An earlier repetition has stored the card, and kept its CVC, under another secret.
+          if (details.getHadCvc() && !stored.getIdSecret().equals(details.getIdSecret())) {
+            cvcs.eraseCvc(merchant, details);
+          }
+          return stored;
         });
   }
 
-  /** Completes with the issuer's approval or decline. That uses up the CVC of a tokenized card. */
+  /**
+   * Completes with the issuer's approval or decline, which uses up the card's CVC.
+   *
+   * @param unboundCustomerReference the customer to which the card is bound first, or 0
+   */
   CompletableFuture<AcquirerResult> verifyCard(
-      Merchant merchant, PaymentMethodDetails method, AuthorizeCall.Builder call) {
+      Merchant merchant,
+      PaymentMethodDetails method,
+      AuthorizeCall.Builder call,
+      long unboundCustomerReference) {
     call.getStoredCredentialBuilder().setUsage(StoredCredential.Usage.FIRST);
-    CompletableFuture<String> keptCvc = new CompletableFuture<>();
-    if (method.getHadCvc()) {
-      cvcs.findCvc(merchant, method, keptCvc::complete);
-    } else if (call.getCvc().isEmpty()) {
-      return services.store().verifyCard(merchant, call.build());
-    } else {
-      keptCvc.complete(call.getCvc());
-    }
-    return keptCvc
+    CompletableFuture<Void> binding =
+        unboundCustomerReference == 0
+            ? CompletableFuture.completedFuture(null)
+            : services
+                .savedCards()
+                .bindCard(merchant, unboundCustomerReference, method.getStoredReference());
+    return binding
+        .thenCompose(_ ->
+            call.getCvc().isEmpty() && cvcs.mayHaveCvc(method)
+                ? cvcs.findCvc(merchant, method)
+                : CompletableFuture.completedFuture(call.getCvc()))
         .thenCompose(cvc -> services.store().verifyCard(merchant, call.setCvc(cvc).build()))
         .thenApply(result -> {
-          cvcs.endUse(merchant, method, result.getDeclineReason());
+          if (!call.getCvc().isEmpty()) {
+            cvcs.endUse(merchant, method, result.getStatus() == AcquirerResult.Status.APPROVED);
+          }
           return result;
         });
   }
@@ -100,13 +124,14 @@ final class CardVerifier {
               isBound));
     }
     CardParameters method = services.cards().decryptCard(card);
-    return verifyCard(merchant, method.details(), method.createCall())
+    return verifyCard(
+            merchant, method.details(), method.createCall(), isBound ? 0 : customerReference)
         .thenApply(result -> {
           if (result.getStatus() != AcquirerResult.Status.APPROVED) {
             throw new ApiException(
                 OperationErrors.describeVerification(result, method.details().getBrand()));
           }
-          return new VerifiedCard(method, result.getNetworkTransactionId(), isBound);
+          return new VerifiedCard(method, result.getNetworkTransactionId(), customerReference != 0);
         });
   }
 

@@ -42,7 +42,8 @@ record CustomerServices(
         cards,
         savedCards,
         new CardResolver(store, cards, savedCards, personalData),
-        new DataEraser(store, cards, savedCards, personalData, settings.paymentShardCount()),
+        new DataEraser(
+            store, cards, savedCards, personalData, format, settings.paymentShardCount()),
         personalData,
         hasher,
         writer);

@@ -4,6 +4,8 @@ import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PersonalData;
 import dev.lantern.gateway.proto.SavedCard;
+import dev.lantern.gateway.request.ApiError;
+import dev.lantern.gateway.request.ApiException;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.References;
@@ -25,6 +27,7 @@ record DataEraser(
     StoredCards cards,
     SavedCards savedCards,
     PersonalData personalData,
+    ApiFormat format,
     int shardCount) {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataEraser.class);
 
@@ -39,8 +42,7 @@ record DataEraser(
             .setMethod(personalData.readCard(card).getMethod().toBuilder().clearCustomerReference())
             .build();
     logRequest(merchant, "detach", ObjectType.PAYMENT_METHOD.formatId(reference));
-    return eraseInShard(
-            merchant, References.getShard(reference), EraseData.Target.CARD_NUMBER, reference)
+    return eraseCardNumber(merchant, reference)
         .thenApply(_ ->
             CustomerStore.createNextChange(card, CustomerChange.Type.CARD_DETACHED)
                 .setEncryptedCard(personalData.encryptContent(detached))
@@ -56,16 +58,9 @@ record DataEraser(
             CustomerStore.createNextChange(customer, CustomerChange.Type.CUSTOMER_DELETED).build());
   }
 
-  /** Erases the number of a stored card in the background. A customer's copy is unaffected. */
-  void startCardErasure(Merchant merchant, long reference) {
-    var unused =
-        eraseInShard(
-                merchant, References.getShard(reference), EraseData.Target.CARD_NUMBER, reference)
-            .exceptionally(failure -> {
-              LOGGER.warn(
-                  "Cannot erase the card with reference={}: {}", reference, failure.toString());
-              return null;
-            });
+  /** Erases the number of a stored card. A customer's copy is unaffected. */
+  CompletableFuture<Void> eraseCardNumber(Merchant merchant, long reference) {
+    return eraseInOwnShard(merchant, EraseData.Target.CARD_NUMBER, reference);
   }
 
   CompletableFuture<Void> eraseCardNumbers(Merchant merchant, long customerReference) {
@@ -76,20 +71,42 @@ record DataEraser(
   CompletableFuture<Void> redactObject(Merchant merchant, ObjectId id) {
     long reference = id.getReference();
     logRequest(merchant, "redact", id.type().formatId(reference));
-    CompletableFuture<Void> related =
-        switch (id.type()) {
-          case CUSTOMER ->
-              CustomerStore.repeatOnConflict(() -> deleteCustomer(merchant, reference))
-                  .thenCompose(_ ->
-                      eraseInAllShards(merchant, EraseData.Target.CUSTOMER_OBJECTS, reference));
-          case PAYMENT_METHOD ->
-              cards
-                  .findCard(merchant, id, /* isConfirmed= */ true)
-                  .thenCompose(card -> redactSavedCard(merchant, card));
-          default -> CompletableFuture.completedFuture(null);
-        };
-    return related.thenCompose(_ ->
-        eraseInShard(merchant, References.getShard(reference), EraseData.Target.OBJECT, reference));
+    return switch (id.type()) {
+      case CUSTOMER ->
+          CustomerStore.repeatOnConflict(() -> deleteCustomer(merchant, reference))
+              .thenCompose(
+                  _ -> eraseInAllShards(merchant, EraseData.Target.CUSTOMER_OBJECTS, reference))
+              .thenCompose(_ -> eraseInOwnShard(merchant, EraseData.Target.OBJECT, reference));
+      case PAYMENT_METHOD -> redactCard(merchant, id);
+      default -> eraseInOwnShard(merchant, EraseData.Target.OBJECT, reference);
+    };
+  }
+
+  /**
+   * The card's shard refuses a binding before the owner is read, and the owner's shard refuses an
+   * attachment before the card is detached. A concurrent request therefore leaves no copy.
+   */
+  private CompletableFuture<Void> redactCard(Merchant merchant, ObjectId id) {
+    long reference = id.getReference();
+    boolean hadFormat5 = format.hasFormat5();
+    return refuseCardUse(merchant, References.getShard(reference), reference)
+        .thenCompose(_ -> cards.findCardToErase(merchant, id))
+        .thenCompose(card -> {
+          if (card.isFromPayment() && !hadFormat5) {
+            throw new ApiException(ApiError.ofUpgrade("It redacts the card of a payment."));
+          }
+          // A payment that holds the card keeps its own details.
+          EraseData.Target target =
+              card.isFromPayment() ? EraseData.Target.CARD_NUMBER : EraseData.Target.OBJECT;
+          return redactSavedCard(merchant, card)
+              .thenCompose(_ -> eraseInOwnShard(merchant, target, reference));
+        });
+  }
+
+  private CompletableFuture<Void> refuseCardUse(Merchant merchant, int shard, long reference) {
+    return format.hasFormat5()
+        ? eraseInShard(merchant, shard, EraseData.Target.CARD_USE, reference)
+        : CompletableFuture.completedFuture(null);
   }
 
   CompletableFuture<Void> deleteCustomer(Merchant merchant, long reference) {
@@ -105,13 +122,11 @@ record DataEraser(
     if (card.ownerReference() == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    return CustomerStore.repeatOnConflict(() -> detachCard(merchant, card))
-        .thenCompose(_ ->
-            eraseInShard(
-                merchant,
-                References.getShard(card.ownerReference()),
-                EraseData.Target.CARD_CHANGES,
-                card.getReference()));
+    int shard = References.getShard(card.ownerReference());
+    return refuseCardUse(merchant, shard, card.getReference())
+        .thenCompose(_ -> CustomerStore.repeatOnConflict(() -> detachCard(merchant, card)))
+        .thenCompose(
+            _ -> eraseInShard(merchant, shard, EraseData.Target.CARD_CHANGES, card.getReference()));
   }
 
   private CompletableFuture<Void> detachCard(Merchant merchant, StoredCards.StoredCard card) {
@@ -134,6 +149,11 @@ record DataEraser(
         IntStream.rangeClosed(1, shardCount)
             .mapToObj(shard -> eraseInShard(merchant, shard, target, reference))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> eraseInOwnShard(
+      Merchant merchant, EraseData.Target target, long reference) {
+    return eraseInShard(merchant, References.getShard(reference), target, reference);
   }
 
   private CompletableFuture<Void> eraseInShard(

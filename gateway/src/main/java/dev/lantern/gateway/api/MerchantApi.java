@@ -66,11 +66,7 @@ public final class MerchantApi {
             submissions,
             new CustomerStore(scheduler, submitter, queries));
     KeptCvcs cvcs =
-        new KeptCvcs(
-            scheduler,
-            queries.createCvcClient(),
-            new CardCipher(settings.cardKeys()),
-            customers.eraser());
+        new KeptCvcs(customers, queries.createCvcClient(), new CardCipher(settings.cardKeys()));
     customers.addRoutes(router, store, cvcs);
     PaymentSubmitter payments =
         new PaymentSubmitter(

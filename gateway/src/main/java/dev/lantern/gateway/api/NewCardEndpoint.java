@@ -5,7 +5,7 @@ import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentMethodWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.validation.CardParameters;
-import dev.lantern.payments.merchants.PublishableKeys;
+import dev.lantern.payments.merchants.Merchant;
 import java.util.Set;
 
 /** {@code POST /v1/payment_methods}, which stores a card that belongs to no customer yet. */
@@ -59,17 +59,21 @@ final class NewCardEndpoint {
   }
 
   private void storeCard(OperationRequest submission, CardParameters method) {
-    StoredCards cards = services.cards();
-    String apiKey = Authenticator.parseApiKey(submission.call().getHead().authorization());
+    if (!services.format().hasFormat4()) {
+      submitCard(submission, method);
+      return;
+    }
+    Merchant merchant = submission.call().getMerchant();
+    services
+        .calls()
+        .continueRequest(
+            submission,
+            cvcs.keepCvc(merchant, services.cards().addIdentity(merchant, method)),
+            stored -> submitCard(submission, stored));
+  }
+
+  private void submitCard(OperationRequest submission, CardParameters method) {
     submissions.submitOperation(
-        submission,
-        cards
-            .createHolder(
-                services.format().hasFormat4()
-                    ? cvcs.keepCvc(
-                        submission.call().getMerchant(),
-                        cards.addIdentity(submission.call().getMerchant(), method))
-                    : method)
-            .setIsToken(PublishableKeys.hasPrefix(apiKey)));
+        submission, services.cards().createHolder(submission.call(), method));
   }
 }

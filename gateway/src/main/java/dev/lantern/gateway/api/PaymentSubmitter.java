@@ -44,13 +44,11 @@ record PaymentSubmitter(
         details,
         card -> {
           Amounts.checkBrandLimit(payment.amount(), card.method().details().getBrand());
-          if (cvcs.mayHaveCvc(card)) {
-            ApiCall call = submission.call();
+          if (cvcs.mayHaveCvc(card.method().details())) {
             cvcs.addCvc(
-                call.getMerchant(),
+                submission,
                 card,
-                call.guardCallback(
-                    completeCard -> submitCard(submission, payment, revision, completeCard)));
+                completeCard -> submitCard(submission, payment, revision, completeCard));
           } else {
             submitCard(submission, payment, revision, card);
           }

@@ -158,7 +158,7 @@ final class RedactionJobEndpoints {
 
   private CompletableFuture<?> requireObject(Merchant merchant, ObjectId id) {
     if (id.type() == ObjectType.PAYMENT_METHOD) {
-      return services.cards().findCard(merchant, id, /* isConfirmed= */ true);
+      return services.cards().findCardToErase(merchant, id);
     }
     return store
         .findOperation(merchant, FindOperation.newBuilder().setReference(id.getReference()))

@@ -99,7 +99,8 @@ final class SavedCardEndpoints {
         calls.skipIfRepeated(
             request,
             () ->
-                readAttachedCard(call)
+                readAttachedCard(
+                        call, services.cards().findCardToErase(call.getMerchant(), getPathId(call)))
                     .thenCompose(
                         card -> services.eraser().prepareDetachment(call.getMerchant(), card))));
   }
@@ -108,7 +109,11 @@ final class SavedCardEndpoints {
     calls.serveChange(
         createRequest(call),
         () ->
-            readAttachedCard(call)
+            readAttachedCard(
+                    call,
+                    services
+                        .cards()
+                        .findCard(call.getMerchant(), getPathId(call), /* isConfirmed= */ true))
                 .thenApply(latest -> {
                   SavedCard card = personalData.readCard(latest);
                   PaymentMethodDetails method =
@@ -124,12 +129,10 @@ final class SavedCardEndpoints {
   }
 
   /** Completes with the latest change of the card in the path. */
-  private CompletableFuture<Operation> readAttachedCard(ApiCall call) {
-    Merchant merchant = call.getMerchant();
-    return services
-        .cards()
-        .findCard(merchant, getPathId(call), /* isConfirmed= */ true)
-        .thenCompose(card -> readOwner(merchant, card))
+  private CompletableFuture<Operation> readAttachedCard(
+      ApiCall call, CompletableFuture<StoredCards.StoredCard> pathCard) {
+    return pathCard
+        .thenCompose(card -> readOwner(call.getMerchant(), card))
         .thenApply(records -> {
           if (!CustomerChanges.isAttachedCard(records.getCard())) {
             throw SavedCards.createStateError("it is not attached to a customer");

@@ -167,7 +167,7 @@ final class SavedCards {
         });
   }
 
-  /** Binds a card to a customer for good. Fails if it is bound to another one. */
+  /** Binds a card to a customer for good. Fails if it is redacted or bound to another one. */
   CompletableFuture<Void> bindCard(Merchant merchant, long customerReference, long cardReference) {
     return store
         .submitStep(
@@ -181,7 +181,13 @@ final class SavedCards {
         .exceptionallyCompose(failure ->
             CustomerStore.ignoreConflict(CompletableFuture.failedFuture(failure))
                 .thenCompose(_ -> findHolder(merchant, cardReference))
-                .thenAccept(card -> requireOwner(card.orElseThrow(), customerReference)));
+                .thenApply(Optional::orElseThrow)
+                .thenAccept(card -> {
+                  requireOwner(card, customerReference);
+                  if (card.ownerReference() == 0) {
+                    throw StoredCards.createErasedError();
+                  }
+                }));
   }
 
   /** Returns the change that attaches {@code method}, which is bound to the customer. */
@@ -197,14 +203,8 @@ final class SavedCards {
             .setMethod(details.toBuilder().setCustomerReference(customerReference))
             .setNetworkTransactionId(networkTransactionId)
             .build();
-    // What identifies the card in events and replays once its content is erased.
-    PaymentMethodDetails.Builder identity =
-        PaymentMethodDetails.newBuilder()
-            .setBrand(details.getBrand())
-            .setStoredReference(details.getStoredReference())
-            .setStoredAtMs(details.getStoredAtMs())
-            .setIdSecret(details.getIdSecret())
-            .setIsRedacted(true);
+    // Events and replays show this once the content is erased.
+    PaymentMethodDetails identity = StoredCards.redactMethod(details);
     return CustomerStore.createChange(
             customerReference,
             CustomerChange.newBuilder()
@@ -299,9 +299,7 @@ final class SavedCards {
         .thenApply(found ->
             Optional.of(found)
                 .filter(FindOperationResponse::hasView)
-                .map(_ ->
-                    StoredCards.describeCard(
-                        found.getView().getOperation(), found.getCardOwnerReference(), 0)));
+                .map(StoredCards::describeCard));
   }
 
   private CompletableFuture<Void> dismissSave(

@@ -35,6 +35,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoints of SetupIntents, which verify a card and save it without a payment. */
 final class SetupIntentEndpoints {
@@ -49,6 +51,9 @@ final class SetupIntentEndpoints {
   private static final class Confirmation {
     /** A second verification would lack the CVC that the first one has used up. */
     private final Map<Long, CompletableFuture<AcquirerResult>> resultsByCard = new HashMap<>();
+
+    /** Derives the failure from the latest change. A decline can have erased the card. */
+    private @Nullable UnaryOperator<Operation> failureFactory;
 
     private boolean isCounted;
   }
@@ -286,6 +291,9 @@ final class SetupIntentEndpoints {
 
   private CompletableFuture<Operation> verifyCard(
       OperationRequest request, Confirmation confirmation, Operation latest) {
+    if (confirmation.failureFactory != null) {
+      return CompletableFuture.completedFuture(confirmation.failureFactory.apply(latest));
+    }
     Merchant merchant = request.call().getMerchant();
     SetupDetails setup = personalData.readSetup(latest);
     long customerReference = latest.getCustomerChange().getCustomerReference();
@@ -309,11 +317,17 @@ final class SetupIntentEndpoints {
           return confirmation
               .resultsByCard
               .computeIfAbsent(
-                  method.getStoredReference(), _ -> verifier.verifyCard(merchant, method, call))
-              .thenCompose(result ->
-                  result.getStatus() == AcquirerResult.Status.APPROVED
-                      ? prepareSuccess(request, latest, card, result)
-                      : CompletableFuture.completedFuture(createFailure(latest, card, result)));
+                  method.getStoredReference(),
+                  _ ->
+                      verifier.verifyCard(
+                          merchant, method, call, card.isBound() ? 0 : customerReference))
+              .thenCompose(result -> {
+                if (result.getStatus() == AcquirerResult.Status.APPROVED) {
+                  return prepareSuccess(request, latest, card, result);
+                }
+                confirmation.failureFactory = current -> createFailure(current, card, result);
+                return CompletableFuture.completedFuture(createFailure(latest, card, result));
+              });
         });
   }
 
@@ -340,7 +354,7 @@ final class SetupIntentEndpoints {
             request.call().getMerchant(),
             customerReference,
             method.getStoredReference(),
-            card.isBound(),
+            /* isBound= */ true,
             calls.identifyRequest(request))
         .thenApply(_ -> success);
   }

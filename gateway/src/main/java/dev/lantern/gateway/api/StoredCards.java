@@ -12,9 +12,12 @@ import dev.lantern.gateway.proto.CardUsage;
 import dev.lantern.gateway.proto.FutureUsage;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
+import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.CardParameters;
 import dev.lantern.payments.merchants.Merchant;
+import dev.lantern.payments.merchants.PublishableKeys;
 import dev.lantern.payments.proto.FindOperation;
+import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import java.security.GeneralSecurityException;
@@ -38,8 +41,9 @@ final class StoredCards {
       return holder.getReference();
     }
 
+    /** A payment keeps the number of its redacted card for a reversal, and for nothing else. */
     boolean isErased() {
-      return holder.getEncryptedCard().isEmpty();
+      return holder.getEncryptedCard().isEmpty() || method.getIsRedacted();
     }
 
     /** Returns whether the card came with a payment, so that it pays again only once attached. */
@@ -74,10 +78,12 @@ final class StoredCards {
         && method.getCustomerReference() == 0;
   }
 
-  /** Returns the PAYMENT_METHOD that stores a new card. */
-  Operation.Builder createHolder(CardParameters method) {
+  /** Returns the PAYMENT_METHOD that stores a new card of {@code call}. A browser's one expires. */
+  Operation.Builder createHolder(ApiCall call, CardParameters method) {
+    String apiKey = Authenticator.parseApiKey(call.getHead().authorization());
     return createOperation(method, ObjectDetails.newBuilder())
-        .setKind(OperationKind.PAYMENT_METHOD);
+        .setKind(OperationKind.PAYMENT_METHOD)
+        .setIsToken(PublishableKeys.hasPrefix(apiKey));
   }
 
   /** Gives a new card what a reusable one has from format 4: a secret id and a fingerprint. */
@@ -107,6 +113,20 @@ final class StoredCards {
    * @param isConfirmed false skips the replication round, so the owner can be outdated
    */
   CompletableFuture<StoredCard> findCard(Merchant merchant, ObjectId id, boolean isConfirmed) {
+    return readCard(merchant, id, isConfirmed)
+        .thenApply(card -> {
+          verifyId(merchant, id, card.method(), !card.isFromPayment());
+          return card;
+        });
+  }
+
+  /** Also finds a card whose short id the merchant has retired. */
+  CompletableFuture<StoredCard> findCardToErase(Merchant merchant, ObjectId id) {
+    return readCard(merchant, id, /* isConfirmed= */ true);
+  }
+
+  private CompletableFuture<StoredCard> readCard(
+      Merchant merchant, ObjectId id, boolean isConfirmed) {
     return store
         .findOperation(
             merchant,
@@ -116,10 +136,34 @@ final class StoredCards {
           if (!found.hasView() || !id.type().existsFor(holder)) {
             throw id.createMissingError();
           }
-          StoredCard card = describeCard(holder, found.getCardOwnerReference(), found.getTerm());
-          verifyId(merchant, id, card.method(), !card.isFromPayment());
+          StoredCard card = describeCard(found);
+          if (!PaymentMethodIds.matchesId(card.method(), id.text())) {
+            throw id.createMissingError();
+          }
           return card;
         });
+  }
+
+  /** Describes the card whose holder is in {@code found}. */
+  static StoredCard describeCard(FindOperationResponse found) {
+    return describeCard(
+        found.getView().getOperation(), found.getCardOwnerReference(), found.getTerm());
+  }
+
+  /** Returns what identifies the card of {@code method} once its content is erased. */
+  static PaymentMethodDetails redactMethod(PaymentMethodDetails method) {
+    return PaymentMethodDetails.newBuilder()
+        .setBrand(method.getBrand())
+        .setStoredReference(method.getStoredReference())
+        .setStoredAtMs(method.getStoredAtMs())
+        .setIdSecret(method.getIdSecret())
+        .setIsRedacted(true)
+        .build();
+  }
+
+  static ApiException createErasedError() {
+    return SavedCards.createStateError(
+        "it has expired, was erased or failed in its first attempt; collect the card again");
   }
 
   static StoredCard describeCard(Operation holder, long boundReference, long term) {
@@ -150,8 +194,7 @@ final class StoredCards {
 
   CardParameters decryptCard(StoredCard card) {
     if (card.isErased()) {
-      throw SavedCards.createStateError(
-          "it has expired, was erased or had a wrong CVC; collect the card again");
+      throw createErasedError();
     }
     try {
       return toParameters(cipher.decryptNumber(card.holder().getEncryptedCard()), card.method());

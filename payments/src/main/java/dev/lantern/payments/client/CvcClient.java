@@ -9,7 +9,7 @@ import dev.lantern.replication.gateway.ShardClient;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Hands CVCs to the stores' memory and back. A payment never waits long for one. */
+/** Hands CVCs to the stores' memory and back. */
 public final class CvcClient {
   /** How long after a card is stored its first payment can still have its CVC. */
   public static final long LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(30);
@@ -28,6 +28,16 @@ public final class CvcClient {
 
   /** An empty {@code encryptedCvc} erases that of the card whose id ends with {@code idSecret}. */
   public void keepCvc(int merchant, ByteString idSecret, ByteString encryptedCvc) {
+    keepCvc(merchant, idSecret, encryptedCvc, () -> {}, () -> {});
+  }
+
+  /** The same, with a callback for the store's acknowledgment and one for a timeout. */
+  public void keepCvc(
+      int merchant,
+      ByteString idSecret,
+      ByteString encryptedCvc,
+      Runnable onKept,
+      Runnable onTimeout) {
     long hash = keyHash.hashKey(merchant, idSecret);
     shardClient.call(
         KeyHash.getShard(hash, paymentShardCount),
@@ -39,12 +49,15 @@ public final class CvcClient {
             .build(),
         KeptCvc.getDefaultInstance(),
         KEEP_TIMEOUT_NANOS,
-        _ -> {},
-        () -> {});
+        _ -> onKept.run(),
+        onTimeout);
   }
 
-  /** Passes on the encrypted CVC, which is empty if none is available. */
-  public void findCvc(int merchant, ByteString idSecret, Consumer<ByteString> onResult) {
+  /**
+   * Passes on the encrypted CVC, which is empty only if the store has answered that it has none.
+   */
+  public void findCvc(
+      int merchant, ByteString idSecret, Consumer<ByteString> onResult, Runnable onTimeout) {
     long hash = keyHash.hashKey(merchant, idSecret);
     shardClient.call(
         KeyHash.getShard(hash, paymentShardCount),
@@ -52,6 +65,6 @@ public final class CvcClient {
         KeptCvc.getDefaultInstance(),
         FIND_TIMEOUT_NANOS,
         kept -> onResult.accept(kept.getEncryptedCvc()),
-        () -> onResult.accept(ByteString.EMPTY));
+        onTimeout);
   }
 }

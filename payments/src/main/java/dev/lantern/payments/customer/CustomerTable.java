@@ -54,6 +54,16 @@ public final class CustomerTable {
     return value == null ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
+  /** Returns whether the redaction of the card has reached this shard. */
+  public boolean isRedactedCard(long cardReference) {
+    return storage.findEntry(TableKeys.REDACTED_CARD.createKey(cardReference)) != null;
+  }
+
+  /** Makes {@link #permitsChange} refuse each later binding and attachment of the card. */
+  public void addRedactedCard(long cardReference) {
+    storage.putEntry(TableKeys.REDACTED_CARD.createKey(cardReference), new byte[0]);
+  }
+
   /**
    * Returns whether the state is still the one from which a gateway derived {@code request}. No
    * change follows a deletion, a detachment, a binding or the end of a SetupIntent.
@@ -62,7 +72,12 @@ public final class CustomerTable {
     CustomerChange change = request.getCustomerChange();
     long target = request.getPaymentReference();
     if (change.getType() == CustomerChange.Type.CARD_BOUND) {
-      return getCardOwner(target) == 0;
+      return getCardOwner(target) == 0 && !isRedactedCard(target);
+    }
+    if ((change.getType() == CustomerChange.Type.CARD_ATTACHED
+            || change.getType() == CustomerChange.Type.SAVE_REQUESTED)
+        && isRedactedCard(change.getCardReference())) {
+      return false;
     }
     if (change.getType() == CustomerChange.Type.CUSTOMER_CREATED
         || change.getType() == CustomerChange.Type.SETUP_CREATED

@@ -9,8 +9,10 @@ import dev.lantern.payments.proto.ErasureMark;
 import dev.lantern.payments.proto.ErasureMarks;
 import dev.lantern.payments.proto.ErasureState;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.RedactedCustomers;
 import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.segment.SegmentedStorage;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -84,6 +86,41 @@ public final class ErasureTable {
     return marks.build();
   }
 
+  /** Returns the marks of a range, with the owners of its cards. */
+  public ErasureMarks readMarksAndOwners(long firstSequence, long endSequence) {
+    ErasureMarks.Builder marks = readMarks(firstSequence, endSequence).toBuilder();
+    storage.scanEntries(
+        TableKeys.CARD_OWNER.createKey(References.createReference(0, firstSequence)),
+        TableKeys.CARD_OWNER.createKey(References.createReference(0, endSequence)),
+        false,
+        (key, value) -> {
+          marks.putOwnersBySequence(
+              References.getSequence(TableKeys.getNumber(key)), ByteBuffer.wrap(value).getLong());
+          return true;
+        });
+    return marks.build();
+  }
+
+  /** A redaction of format 4 has no time, and counts from the start of the repair. */
+  public RedactedCustomers readRedactedCustomers(long firstReference, int maxCount) {
+    RedactedCustomers.Builder page = RedactedCustomers.newBuilder();
+    storage.scanEntries(
+        TableKeys.REDACTED_CUSTOMER.createKey(firstReference),
+        TableKeys.REDACTED_CUSTOMER.createKey(Long.MAX_VALUE),
+        false,
+        (key, value) -> {
+          if (page.getTimesMsByReferenceCount() == maxCount) {
+            page.setNextReference(TableKeys.getNumber(key));
+            return false;
+          }
+          page.putTimesMsByReference(
+              TableKeys.getNumber(key),
+              value.length == 0 ? state.getRepairStartedAtMs() : ByteBuffer.wrap(value).getLong());
+          return true;
+        });
+    return page.build();
+  }
+
   /** Returns a number that grows with each erasure in the range of one segment, from 0. */
   public long getRevision(long firstSequence, long endSequence) {
     if (firstSequence >= state.getErasedEnd()) {
@@ -122,6 +159,11 @@ public final class ErasureTable {
     }
   }
 
+  /** Lets a new payment's card expire at the card horizon, whose advance rewrites its segment. */
+  void scheduleCardErasure(long sequence, long timeMs) {
+    storeMark(sequence, ErasureMark.newBuilder().setCardErasedAtMs(timeMs));
+  }
+
   void redactRecord(long sequence, long timeMs) {
     ErasureMark mark = getMark(sequence);
     if (mark.getRedactedAtMs() == 0) {
@@ -152,6 +194,19 @@ public final class ErasureTable {
     if (sequence >= state.getTokenHorizon() && sequence < state.getTokenEnd()) {
       storeMark(sequence, getMark(sequence).toBuilder().setIsBound(true));
     }
+  }
+
+  /** Returns whether a command of format 5 has started the repair of the earlier records. */
+  boolean hasStartedRepair() {
+    return state.getRepairEnd() != 0;
+  }
+
+  void advanceRepair(long repairSequence, long nextSequence, long timeMs) {
+    ErasureState.Builder next = state.toBuilder();
+    if (!hasStartedRepair()) {
+      next.setRepairEnd(nextSequence).setRepairStartedAtMs(timeMs);
+    }
+    storeState(next.setRepairSequence(Math.max(state.getRepairSequence(), repairSequence)));
   }
 
   /** Returns how far one command may move a horizon from {@code sequence} to {@code target}. */

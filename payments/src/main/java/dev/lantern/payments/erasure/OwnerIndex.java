@@ -48,8 +48,21 @@ public final class OwnerIndex {
     return storage.findEntry(TableKeys.REDACTED_CUSTOMER.createKey(customerReference)) != null;
   }
 
-  void addRedactedCustomer(long customerReference) {
-    storage.putEntry(TableKeys.REDACTED_CUSTOMER.createKey(customerReference), new byte[0]);
+  /** Returns the captures with metadata of a payment, whose state forgets those that fail. */
+  public List<Long> listCaptures(long paymentSequence) {
+    return listSequences(TableKeys.PAYMENT_CAPTURE, paymentSequence, 0, Integer.MAX_VALUE);
+  }
+
+  void addCapture(long paymentSequence, long captureSequence) {
+    addEntry(TableKeys.PAYMENT_CAPTURE, paymentSequence, captureSequence);
+  }
+
+  void addRedactedCustomer(long customerReference, long timeMs) {
+    storage.putEntry(
+        TableKeys.REDACTED_CUSTOMER.createKey(customerReference),
+        table.hasStartedRepair()
+            ? ByteBuffer.allocate(Long.BYTES).putLong(timeMs).array()
+            : new byte[0]);
   }
 
   /**
@@ -190,9 +203,9 @@ public final class OwnerIndex {
     return tasksByOwner;
   }
 
-  private void addEntry(TableKeys index, long customerReference, long sequence) {
-    if (customerReference != 0) {
-      storage.putEntry(index.createKey(customerReference, sequence), new byte[0]);
+  private void addEntry(TableKeys index, long owner, long sequence) {
+    if (owner != 0) {
+      storage.putEntry(index.createKey(owner, sequence), new byte[0]);
     }
   }
 

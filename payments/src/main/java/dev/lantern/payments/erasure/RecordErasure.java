@@ -10,6 +10,7 @@ import dev.lantern.payments.proto.CustomerLink;
 import dev.lantern.payments.proto.ErasureMark;
 import dev.lantern.payments.proto.ErasureState;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.RetainedDetails;
 
 /** Removes from one operation what the schedule and its mark have erased. */
@@ -62,17 +63,33 @@ public final class RecordErasure {
     }
   }
 
+  /** Returns whether {@code payment} saves a card that another record holds. */
+  static boolean savesStoredCard(Operation payment) {
+    return payment.getSavesCard()
+        && parseRetainedDetails(payment.getDetails()).getPaymentMethod().getStoredReference() != 0;
+  }
+
+  /** Returns whether {@code operation} is a capture with details that a redaction would erase. */
+  static boolean isCaptureWithMetadata(Operation operation) {
+    ByteString details = operation.getDetails();
+    return operation.getKind() == OperationKind.CAPTURE
+        && parseRetainedDetails(details).getSerializedSize() < details.size();
+  }
+
+  private static RetainedDetails parseRetainedDetails(ByteString details) {
+    try {
+      return DETAILS_PARSER.parseFrom(details);
+    } catch (InvalidProtocolBufferException _) {
+      return RetainedDetails.getDefaultInstance();
+    }
+  }
+
   /** Empty details stay empty, because they identify an adopted operation. */
   private static ByteString redactDetails(ByteString details) {
     if (details.isEmpty()) {
       return details;
     }
-    RetainedDetails.Builder retained;
-    try {
-      retained = DETAILS_PARSER.parseFrom(details).toBuilder();
-    } catch (InvalidProtocolBufferException _) {
-      retained = RetainedDetails.newBuilder();
-    }
+    RetainedDetails.Builder retained = parseRetainedDetails(details).toBuilder();
     if (retained.hasPaymentMethod()) {
       retained.getPaymentMethodBuilder().setIsRedacted(true);
     }

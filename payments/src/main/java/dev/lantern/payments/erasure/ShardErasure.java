@@ -1,9 +1,11 @@
 package dev.lantern.payments.erasure;
 
+import dev.lantern.payments.customer.CustomerTable;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.proto.ErasureCommand;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.RepairStep;
 import dev.lantern.replication.segment.SegmentedStorage;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,8 +47,17 @@ public final class ShardErasure {
    * redacted after its gateway had read that: {@link #redactIntent} must then follow the effects.
    */
   public boolean recordIntent(Operation intent) {
+    long sequence = References.getSequence(intent.getReference());
     if (intent.getIsToken()) {
-      table.addToken(References.getSequence(intent.getReference()));
+      table.addToken(sequence);
+    }
+    // Only a command of format 5 starts the repair, which covers the records before it.
+    if (table.hasStartedRepair()) {
+      if (RecordErasure.savesStoredCard(intent)) {
+        table.scheduleCardErasure(sequence, intent.getCreatedAtMs());
+      } else if (RecordErasure.isCaptureWithMetadata(intent)) {
+        owners.addCapture(References.getSequence(intent.getPaymentReference()), sequence);
+      }
     }
     return owners.addIntent(intent);
   }
@@ -61,7 +72,13 @@ public final class ShardErasure {
     command.getRedactedSequencesList().forEach(sequence -> table.redactRecord(sequence, timeMs));
     owners.eraseChanges(command.getRedactedOwnersList(), nextSequence, timeMs);
     if (command.getRedactedCustomer() != 0) {
-      owners.addRedactedCustomer(command.getRedactedCustomer());
+      owners.addRedactedCustomer(command.getRedactedCustomer(), timeMs);
+    }
+    if (command.hasRepair()) {
+      applyRepair(command.getRepair(), timeMs, nextSequence);
+    }
+    if (command.getRedactedCard() != 0) {
+      new CustomerTable(storage).addRedactedCard(command.getRedactedCard());
     }
     if (command.getCardHorizon() == 0) {
       return 0;
@@ -88,6 +105,18 @@ public final class ShardErasure {
   public boolean needsFlush() {
     long target = getFlushTarget();
     return target > table.getState().getFlushSequence() && target > storage.getSealedEnd();
+  }
+
+  private void applyRepair(RepairStep step, long timeMs, long nextSequence) {
+
+    for (RepairStep.Capture capture : step.getCapturesList()) {
+      owners.addCapture(capture.getPaymentSequence(), capture.getSequence());
+      if (capture.getIsFailed()
+          && table.getMark(capture.getPaymentSequence()).getRedactedAtMs() != 0) {
+        table.redactRecord(capture.getSequence(), timeMs);
+      }
+    }
+    table.advanceRepair(step.getNextSequence(), nextSequence, timeMs);
   }
 
   private long getFlushTarget() {

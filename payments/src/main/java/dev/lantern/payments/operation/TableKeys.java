@@ -69,7 +69,11 @@ public enum TableKeys {
   CARD_OWNER(43),
   /** Empty, by merchant number, index, time and reference. */
   CUSTOMER_INDEX(44),
-  /** Empty, by the reference of a customer whose redaction has reached this shard. */
+  /** Format 5. Empty, by the reference of a redacted card of this shard or of its customers. */
+  REDACTED_CARD(51),
+  /** Format 5. Empty, by the sequence numbers of a payment and of a capture with metadata. */
+  PAYMENT_CAPTURE(52),
+  /** By the reference of a customer: when its redaction reached this shard. Empty in format 4. */
   REDACTED_CUSTOMER(45);
 
   private final byte prefix;

@@ -52,6 +52,12 @@ record RedactionService(
       case CARD_NUMBER -> command.addCardSequences(References.getSequence(reference));
       case OBJECT -> addObject(command, request.getMerchant(), reference);
       case CARD_CHANGES -> command.addRedactedOwners(reference);
+      case CARD_USE -> {
+        if (!ClusterFormat.hasFormat5(leadership.getClusterView())) {
+          return;
+        }
+        command.setRedactedCard(reference);
+      }
       case CUSTOMER_CARD_NUMBERS -> {
         List<Long> cards =
             owners.listCards(reference, request.getFirstSequence(), MAX_OBJECT_COUNT);
@@ -114,6 +120,11 @@ record RedactionService(
     if (Operations.isPayment(revision.getKind())) {
       PaymentState payment = state.getLifecycle().getState(revision);
       addRecord(command, payment.getCaptureReference());
+      command.addAllRedactedSequences(
+          state
+              .getErasure()
+              .getOwners()
+              .listCaptures(References.getSequence(revision.getReference())));
       addRecord(command, payment.getCancelReference());
       payment.getRefundReferencesList().forEach(refund -> addRecord(command, refund));
     }

@@ -66,7 +66,8 @@ final class CvcVaultTest {
 
     ByteString oldestCard = ByteString.copyFromUtf8("card0");
     ByteString oldestCvc =
-        cluster.runQuery((onResult, _) -> client.findCvc(MERCHANT + 1, oldestCard, onResult));
+        cluster.runQuery(
+            (onResult, onTimeout) -> client.findCvc(MERCHANT + 1, oldestCard, onResult, onTimeout));
     assertThat(oldestCvc).isEmpty();
     assertThat(findCvc(MERCHANT)).isEqualTo(CVC);
     assertThat(findCvc(MERCHANT + 2)).isEqualTo(CVC);
@@ -78,6 +79,7 @@ final class CvcVaultTest {
   }
 
   private ByteString findCvc(int merchant) {
-    return cluster.runQuery((onResult, _) -> client.findCvc(merchant, CARD, onResult));
+    return cluster.runQuery(
+        (onResult, onTimeout) -> client.findCvc(merchant, CARD, onResult, onTimeout));
   }
 }

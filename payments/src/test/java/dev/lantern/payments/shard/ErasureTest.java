@@ -9,6 +9,7 @@ import com.google.protobuf.UnknownFieldSet;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.AuditReport;
@@ -21,12 +22,16 @@ import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.proto.RetainedDetails;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasureTest {
   private static final ByteString CARD = ByteString.copyFromUtf8("card-ciphertext");
@@ -185,6 +190,108 @@ class ErasureTest {
     assertThat(changes).allMatch(change -> read(change).getEncryptedCard().isEmpty());
     assertThat(List.of(keptCard, detachment, customer))
         .allMatch(change -> read(change).equals(change));
+  }
+
+  @Test
+  void refusesToBindOrAttachARedactedCard() {
+    Operation customer = createCustomer();
+    Operation card = submit(createPayment(OperationKind.SALE, 0).setSavesCard(true));
+    eraseData(MERCHANT, Target.CARD_USE, card.getReference());
+    cluster.changeLeaders("b-store", true);
+
+    for (Type type : List.of(Type.CARD_BOUND, Type.CARD_ATTACHED, Type.SAVE_REQUESTED)) {
+      Operation.Builder request =
+          createPayment(OperationKind.CUSTOMER_CHANGE, 0)
+              .setPaymentReference((type == Type.CARD_BOUND ? card : customer).getReference())
+              .setCustomerChange(
+                  CustomerChange.newBuilder()
+                      .setType(type)
+                      .setCardReference(card.getReference())
+                      .setCustomerReference(customer.getReference()));
+      assertThat(cluster.submitOperation(request.build()))
+          .isEqualTo(new SubmissionResult.Rejected(Rejection.STALE_CHANGE));
+    }
+    assertThat(hasDescription(card)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesTheNumberOfAPaymentThatSavesAStoredCard(boolean isUpgraded) {
+    startInFormat(isUpgraded);
+    RetainedDetails.Builder details = RetainedDetails.newBuilder();
+    details.getPaymentMethodBuilder().setStoredReference(References.createReference(2, 1));
+    List<Operation> payments =
+        Stream.generate(() ->
+                submit(
+                    createPayment(OperationKind.SALE, 0)
+                        .setSavesCard(true)
+                        .setDetails(details.build().toByteString())))
+            .limit(300)
+            .toList();
+    Operation holder = submit(createPayment(OperationKind.SALE, 0).setSavesCard(true));
+    cluster.setFormatVersion(FormatVersions.FORMAT_5);
+
+    advanceToDay(13);
+    assertThat(payments).noneMatch(payment -> read(payment).getEncryptedCard().isEmpty());
+    advanceToDay(15);
+    assertThat(payments).allMatch(payment -> read(payment).getEncryptedCard().isEmpty());
+    assertThat(read(holder)).isEqualTo(holder);
+    assertThatReplicasAgree();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void redactsAFailedCaptureWithItsPayment(boolean isUpgraded, boolean isRedactedFirst) {
+    startInFormat(isUpgraded);
+    Operation payment = submit(createPayment(OperationKind.AUTHORIZATION, 0));
+    cluster.acquirers.nextStatus = () -> AcquirerResult.Status.DECLINED;
+    Operation capture =
+        submit(
+            SimulatedShards.createFollowUp(OperationKind.CAPTURE, "capture", payment, 0).toBuilder()
+                .setDetails(createDetails(0)));
+    assertThat(capture.getOutcome()).isEqualTo(Outcome.DECLINED);
+    if (isRedactedFirst) {
+      eraseData(MERCHANT, Target.OBJECT, payment.getReference());
+    }
+    cluster.setFormatVersion(FormatVersions.FORMAT_5);
+    advanceToDay(1);
+
+    assertThat(hasDescription(capture)).isNotEqualTo(isRedactedFirst);
+    eraseData(MERCHANT, Target.OBJECT, payment.getReference());
+    assertThat(hasDescription(capture)).isFalse();
+    assertThatReplicasAgree();
+  }
+
+  @Test
+  void expiresTheCardsThatFormat4StoredForABrowsersSetupIntent() {
+    startInFormat(true);
+    Operation bound = storeSetupCard("browser-" + "a".repeat(64));
+    Operation unused = storeSetupCard("browser-" + "b".repeat(64));
+    Operation fromServer = storeSetupCard("order-1");
+    bindCard(bound, createCustomer());
+
+    cluster.setFormatVersion(FormatVersions.FORMAT_5);
+    advanceToDay(0);
+    assertThat(read(unused)).isEqualTo(unused);
+    advanceToDay(2);
+
+    assertThat(read(unused).getEncryptedCard()).isEmpty();
+    assertThat(hasDescription(unused)).isFalse();
+    assertThat(List.of(bound, fromServer)).allMatch(card -> read(card).equals(card));
+    assertThatReplicasAgree();
+  }
+
+  private Operation storeSetupCard(String requestKey) {
+    return submit(
+        createPayment(OperationKind.PAYMENT_METHOD, 0)
+            .setIdempotencyKey(
+                CustomerChanges.createStepKey(ByteString.copyFromUtf8("card0a" + requestKey))));
+  }
+
+  /** In format 5 the repair has ended before the test's records. */
+  private void startInFormat(boolean isFormat4) {
+    cluster.setFormatVersion(isFormat4 ? FormatVersions.FORMAT_4 : FormatVersions.FORMAT_5);
+    advanceToDay(0);
   }
 
   @Test

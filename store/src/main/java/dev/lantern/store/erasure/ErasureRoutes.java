@@ -1,11 +1,14 @@
 package dev.lantern.store.erasure;
 
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.admin.LoopCalls;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.payments.erasure.ErasureTable;
 import dev.lantern.payments.proto.ErasureMarks;
+import dev.lantern.payments.proto.RedactedCustomers;
 import dev.lantern.store.cold.ColdStores;
 import dev.lantern.store.cold.ObjectStore;
 import java.io.IOException;
@@ -16,13 +19,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The admin routes on which a store or a log replica inspects its files, and serves its marks. */
-public final class ErasureRoutes {
+public final class ErasureRoutes implements Inspection.MarkSource {
   public static final String REPORT_PATH = "/v1/erasure/report";
 
   private static final String SHARDS_PATH = "/v1/erasure/shards/";
+  private static final int CUSTOMER_PAGE_SIZE = 4_096;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
   private final NodeRuntime runtime;
@@ -41,34 +47,56 @@ public final class ErasureRoutes {
 
   /** Returns the marks of the first of {@code stores} that has a replica of the shard. */
   public static Inspection.MarkSource createMarkSource(AdminClient stores) {
-    return (shard, firstSequence) -> {
-      String path = SHARDS_PATH + shard + "/marks?first_sequence=" + firstSequence;
-      try (InputStream body = stores.openStream("GET", path, null)) {
-        return ErasureMarks.parseFrom(body);
+    return new RemoteMarkSource(stores);
+  }
+
+  private record RemoteMarkSource(AdminClient stores) implements Inspection.MarkSource {
+    @Override
+    public ErasureMarks readMarks(int shard, long firstSequence) {
+      return readMessage(shard + "/marks?first_sequence=" + firstSequence, ErasureMarks.parser());
+    }
+
+    @Override
+    public RedactedCustomers readRedactedCustomers(int shard, long firstReference) {
+      return readMessage(
+          shard + "/redacted-customers?first_reference=" + firstReference,
+          RedactedCustomers.parser());
+    }
+
+    private <M> M readMessage(String path, Parser<M> parser) {
+      try (InputStream body = stores.openStream("GET", SHARDS_PATH + path, null)) {
+        return parser.parseFrom(body);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-    };
+    }
   }
 
   public void addRoutes() {
     runtime.getAdminServer().addRoute("GET", REPORT_PATH, _ -> inspectFiles());
+    addShardRoute("marks", "first_sequence", this::readMarks);
+    addShardRoute("redacted-customers", "first_reference", this::readRedactedCustomers);
+  }
+
+  private void addShardRoute(
+      String name, String parameter, BiFunction<Integer, Long, Message> reader) {
     runtime
         .getAdminServer()
         .addStreamRoute(
             "GET",
-            SHARDS_PATH + "{shard}/marks",
+            SHARDS_PATH + "{shard}/" + name,
             "application/octet-stream",
             (request, body) ->
-                readMarks(
+                reader
+                    .apply(
                         Integer.parseInt(request.getPathParameter("shard")),
-                        Long.parseLong(request.getQueryParameter("first_sequence")))
+                        Long.parseLong(request.getQueryParameter(parameter)))
                     .writeTo(body));
   }
 
   private ErasureReport inspectFiles() throws IOException {
     Inspection inspection =
-        new Inspection(runtime.getConfiguration().getErasure(), this::readMarks, Instant.now());
+        new Inspection(runtime.getConfiguration().getErasure(), this, Instant.now());
     new DataDirectoryInspector(inspection).inspectDirectory(runtime.getNode().dataDirectory());
     if (objects != null) {
       for (int shard : List.copyOf(tablesByShard.keySet())) {
@@ -88,17 +116,28 @@ public final class ErasureRoutes {
     }
   }
 
-  private ErasureMarks readMarks(int shard, long firstSequence) {
+  @Override
+  public ErasureMarks readMarks(int shard, long firstSequence) {
+    return readTable(
+        shard,
+        table ->
+            table.readMarksAndOwners(firstSequence, firstSequence + Inspection.MARK_RANGE_LENGTH));
+  }
+
+  @Override
+  public RedactedCustomers readRedactedCustomers(int shard, long firstReference) {
+    return readTable(
+        shard, table -> table.readRedactedCustomers(firstReference, CUSTOMER_PAGE_SIZE));
+  }
+
+  private <M extends Message> M readTable(int shard, Function<ErasureTable, M> reader) {
     getTable(shard);
     int loopIndex =
         runtime.getTopology().getShardAddress(runtime.getNode().name(), shard).loopIndex();
     return LoopCalls.awaitResult(
         runtime.getWorkerLoops().get(loopIndex - 1),
         READ_TIMEOUT,
-        done ->
-            done.accept(
-                getTable(shard)
-                    .readMarks(firstSequence, firstSequence + Inspection.MARK_RANGE_LENGTH)));
+        done -> done.accept(reader.apply(getTable(shard))));
   }
 
   private ErasureTable getTable(int shard) {

@@ -4,13 +4,11 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.config.ErasureSettings;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.payments.erasure.RecordErasure;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
-import dev.lantern.payments.operation.References;
-import dev.lantern.payments.proto.ErasureMark;
 import dev.lantern.payments.proto.ErasureMarks;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.RedactedCustomers;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.replication.journal.EncodedEntries;
 import dev.lantern.replication.segment.CorruptSegmentException;
@@ -23,7 +21,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,20 +28,21 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Searches files for data that should have left them. It judges each record by its age and its
- * mark, not by a horizon or a revision, so it also finds what a stalled schedule has left.
+ * Searches files for data that should have left them. It judges each record by its age, not by a
+ * horizon or a revision, so it also finds what a stalled schedule has left.
  */
 public final class Inspection {
   /** The sequence numbers whose marks are read together. */
   static final int MARK_RANGE_LENGTH = 1 << 14;
 
-  private static final int MAX_CACHED_RANGE_COUNT = 256;
   private static final int MAX_FINDING_COUNT = 100;
 
-  /** Reads a shard's marks of {@link #MARK_RANGE_LENGTH} sequence numbers. */
-  @FunctionalInterface
+  /** Reads what a shard was asked to erase. */
   public interface MarkSource {
+    /** Returns the marks and the card owners of {@link #MARK_RANGE_LENGTH} sequence numbers. */
     ErasureMarks readMarks(int shard, long firstSequence);
+
+    RedactedCustomers readRedactedCustomers(int shard, long firstReference);
   }
 
   /** Passes one file's content to the check methods. */
@@ -53,15 +51,12 @@ public final class Inspection {
     void readFile() throws IOException;
   }
 
-  private record MarkRange(int shard, long firstSequence) {}
-
   private final ErasureSettings settings;
-  private final MarkSource markSource;
+  private final RecordInspector recordInspector;
 
   /** What was due at this time must be gone. */
   private final long dueTimeMs;
 
-  private final Map<MarkRange, ErasureMarks> marksByRange = new HashMap<>();
   private final List<ErasureReport.Finding> findings = new ArrayList<>();
   private final Map<String, Long> problemCounts = new TreeMap<>();
   private long fileCount;
@@ -70,8 +65,9 @@ public final class Inspection {
 
   public Inspection(ErasureSettings settings, MarkSource markSource, Instant now) {
     this.settings = settings;
-    this.markSource = markSource;
+
     this.dueTimeMs = now.minus(settings.getDeadline()).toEpochMilli();
+    this.recordInspector = new RecordInspector(settings, new ShardFacts(markSource), dueTimeMs);
   }
 
   /** Inspects a local file. One that is deleted meanwhile holds nothing. */
@@ -122,20 +118,13 @@ public final class Inspection {
   public void checkRecord(byte[] record) {
     recordCount++;
     Operation operation = Records.parseOperation(record);
-    long ageMs = dueTimeMs - operation.getCreatedAtMs();
-    if (ageMs <= 0 || !hasErasableData(operation)) {
+    if (operation.getCreatedAtMs() >= dueTimeMs) {
       return;
     }
-    Operation erased =
-        RecordErasure.eraseOperation(
-            operation,
-            getDueMark(operation.getReference()),
-            ageMs > settings.getCardLifetime().toMillis(),
-            ageMs > settings.getTokenLifetime().toMillis());
-    if (!erased.getEncryptedCard().equals(operation.getEncryptedCard())) {
+    if (recordInspector.hasOverdueCiphertext(operation)) {
       addProblem("holds an encrypted card or customer past its deadline");
     }
-    if (!erased.getDetails().equals(operation.getDetails())) {
+    if (recordInspector.hasOverdueDetails(operation)) {
       addProblem("holds redacted details past their deadline");
     }
   }
@@ -175,26 +164,6 @@ public final class Inspection {
         recordCount,
         findingCount,
         List.copyOf(findings));
-  }
-
-  /** Returns the mark as it was at the due time. */
-  private ErasureMark getDueMark(long reference) {
-    long sequence = References.getSequence(reference);
-    if (marksByRange.size() == MAX_CACHED_RANGE_COUNT) {
-      marksByRange.clear();
-    }
-    ErasureMark mark =
-        marksByRange
-            .computeIfAbsent(
-                new MarkRange(
-                    References.getShard(reference), sequence - sequence % MARK_RANGE_LENGTH),
-                range -> markSource.readMarks(range.shard(), range.firstSequence()))
-            .getMarksBySequenceOrDefault(sequence, ErasureMark.getDefaultInstance());
-    return mark.toBuilder()
-        .setCardErasedAtMs(mark.getCardErasedAtMs() < dueTimeMs ? mark.getCardErasedAtMs() : 0)
-        .setRedactedAtMs(mark.getRedactedAtMs() < dueTimeMs ? mark.getRedactedAtMs() : 0)
-        .setIsHeld(mark.getIsHeld() || mark.getReleasedAtMs() >= dueTimeMs)
-        .build();
   }
 
   private void addProblem(String problem) {
