@@ -33,6 +33,7 @@ import dev.lantern.payments.proto.ReadEvents;
 import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.RecordDisputes;
+import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
@@ -274,6 +275,31 @@ class DisputeTest {
 
     assertAvailable(availableAmount - lostSale.getTransaction().getAmount());
     assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {70, 100})
+  void adoptsALostRefundOfAChargeThatWasDisputedLater(long disputedPercent) {
+    Operation sale = createSettledSales(1).getFirst();
+    long refundAmount = sale.getAmount() / 2;
+    long disputedAmount = sale.getAmount() * disputedPercent / 100;
+    new LostHistory(fixture).sendRefund(sale, refundAmount);
+    fixture.runFor(Duration.ofSeconds(15));
+    SettlementException lostRefund = LostHistoryTest.searchGap(fixture).getFirst();
+    LostHistoryTest.releaseHold(fixture);
+    fixture.acquirer.reportDispute(
+        createNotice(sale, disputedAmount, DISPUTE_STATUS_NEEDS_RESPONSE));
+    fixture.runFor(READ_TIME);
+    assertAvailable(sale.getAmount() - disputedAmount);
+
+    var adoption = ResolveException.newBuilder().setPaymentReference(sale.getReference());
+    assertThat(resolveException(fixture, lostRefund, adoption)).isEmpty();
+    fixture.closeBatch();
+
+    assertAvailable(sale.getAmount() - disputedAmount - refundAmount);
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertThat(submitRefund(sale, 1))
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.CHARGE_DISPUTED));
   }
 
   private List<Operation> createSettledSales(int count) {

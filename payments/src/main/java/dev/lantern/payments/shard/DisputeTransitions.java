@@ -136,7 +136,7 @@ record DisputeTransitions(AppliedState state) {
    * Declines the deferred refunds that no longer fit, newest first. One that the acquirer may have
    * paid stays pending, and is declined in place of its next attempt.
    */
-  private void declineExcessRefunds(Operation payment) {
+  void declineExcessRefunds(Operation payment) {
     for (long reference :
         state.getLifecycle().getState(payment).getRefundReferencesList().reversed()) {
       if (state.getDeferredOperations().findOperation(reference) instanceof Operation refund

@@ -57,6 +57,11 @@ final class OperationAdopter {
     if (state.hasFormat3() && approval.getKind() == OperationKind.AUTHORIZATION) {
       lifecycle.alignExpiry(approval);
     }
+    if (state.hasFormat5() && approval.getKind() == OperationKind.REFUND) {
+      // The refund and a dispute together can leave too little for a queued refund.
+      new DisputeTransitions(state)
+          .declineExcessRefunds(operations.getOperation(approval.getPaymentReference()));
+    }
     return approval;
   }
 
@@ -75,7 +80,7 @@ final class OperationAdopter {
     OperationTable.KeySlot keySlot = probeKey(request.getMerchant(), key);
     Operation holder = key.isEmpty() ? null : keySlot.operation();
     if ((holder != null && !Operations.isAdoptedClaimOf(holder, request.getReference()))
-        || !(lifecycle.checkAdmission(request, state.getFormatVersion())
+        || !(lifecycle.checkAdoption(request, state.getFormatVersion())
             instanceof Admission.Admitted admitted)) {
       return null;
     }

@@ -76,6 +76,15 @@ final class PaymentLifecycle {
 
   /** {@code formatVersion} is that of the command which holds, or would hold, {@code request}. */
   Admission checkAdmission(Operation request, int formatVersion) {
+    return checkRequest(request, formatVersion, /* ignoresDisputes= */ false);
+  }
+
+  /** The acquirer has already paid an adopted refund, so from format 5 no dispute prevents it. */
+  Admission checkAdoption(Operation request, int formatVersion) {
+    return checkRequest(request, formatVersion, formatVersion >= FormatVersions.FORMAT_5);
+  }
+
+  private Admission checkRequest(Operation request, int formatVersion, boolean ignoresDisputes) {
     if (request.getKind() == OperationKind.CUSTOMER_CHANGE && !customers.permitsChange(request)) {
       return new Admission.Rejected(Rejection.STALE_CHANGE);
     }
@@ -103,11 +112,15 @@ final class PaymentLifecycle {
     if (payment.getOutcome() != Outcome.APPROVED || state.getCancelReference() != 0) {
       return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
     }
-    return checkApprovedPayment(request, payment, state, formatVersion);
+    return checkApprovedPayment(request, payment, state, formatVersion, ignoresDisputes);
   }
 
   private Admission checkApprovedPayment(
-      Operation request, Operation payment, PaymentState state, int formatVersion) {
+      Operation request,
+      Operation payment,
+      PaymentState state,
+      int formatVersion,
+      boolean ignoresDisputes) {
     boolean isCaptured = state.getCapturedAmount() > 0;
     if (!isCaptured && state.getCaptureReference() != 0) {
       return new Admission.Busy();
@@ -128,7 +141,11 @@ final class PaymentLifecycle {
           ? new Admission.Rejected(Rejection.UNEXPECTED_STATE)
           : new Admission.Busy();
     }
-    return checkAmount(request, payment, state, formatVersion);
+    return checkAmount(
+        request,
+        payment,
+        ignoresDisputes ? state.toBuilder().clearDisputes().build() : state,
+        formatVersion);
   }
 
   private static boolean repeatsRecoveredCancellation(
