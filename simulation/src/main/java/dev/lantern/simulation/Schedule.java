@@ -64,7 +64,7 @@ public final class Schedule {
 
   /** Runs the schedule of {@code seed}, and throws if the product fails or breaks an invariant. */
   public static Result runSchedule(long seed, Consumer<String> trace) {
-    return runSchedule(seed, trace, _ -> {});
+    return runSchedule(seed, trace, SimulatedCluster::enableHistoryChecker);
   }
 
   /** Runs it after {@code setup} has changed the cluster. */

@@ -18,6 +18,7 @@ import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.proto.AcquirerUsage;
+import dev.lantern.replication.proto.AuditRecord;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.NodeSettings;
@@ -29,12 +30,14 @@ import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.CheckpointedStateMachine;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.replication.witness.CommandResult;
+import dev.lantern.replication.witness.InitialState;
 import dev.lantern.replication.witness.WitnessNode;
 import dev.lantern.simulation.acquirer.AcquirerLinks;
 import dev.lantern.simulation.acquirer.ModelProfiles;
 import dev.lantern.simulation.check.CheckedStateMachine;
 import dev.lantern.simulation.check.CiphertextChecker;
 import dev.lantern.simulation.check.ForwardingChecker;
+import dev.lantern.simulation.check.HistoryChecker;
 import dev.lantern.simulation.check.JournalChecker;
 import dev.lantern.simulation.check.PaymentChecker;
 import dev.lantern.simulation.check.ProtocolChecker;
@@ -54,6 +57,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -104,6 +108,7 @@ final class SimulatedCluster {
   private BiConsumer<Machine, AcquirerCall> callObserver = (_, _) -> {};
   private Consumer<Message> messageObserver = _ -> {};
   private Predicate<Message> isDropped = _ -> false;
+  private Optional<HistoryChecker> historyChecker = Optional.empty();
 
   SimulatedCluster(SimulatedWorld world, Consumer<String> trace, int paymentShardCount) {
     this(
@@ -156,6 +161,7 @@ final class SimulatedCluster {
       forwardingChecker.observeMessage(
           destination.node(), message, () -> getLeaseEpoch(source.node()), world.getNowNanos());
       relayChecker.observeMessage(message);
+      historyChecker.ifPresent(checker -> checker.observeMessage(message));
       if (message instanceof RelayCall request) {
         protocolChecker.checkSend(topology.getNode(source.node()), request.getCall());
         relayChecker.observeRequest(destination.node(), request, getLeaseEpoch(source.node()));
@@ -188,6 +194,35 @@ final class SimulatedCluster {
   /** Makes the stores seal segments of 32 records, so that a short run has many. */
   void useSmallSegments() {
     getMachines(ReplicaMachine.class).forEach(ReplicaMachine::useSmallSegments);
+  }
+
+  /** Checks R8 from now on. */
+  void enableHistoryChecker() {
+    List<ReplicaMachine> replicas = getMachines(ReplicaMachine.class);
+    HistoryChecker checker = new HistoryChecker(replicas);
+    replicas.forEach(replica ->
+        replica.setDiskListeners(() -> checker.observeDamage(replica), checker::observeRestart));
+    historyChecker = Optional.of(checker);
+  }
+
+  /** Replaces every witness's disk, as {@code lantern cluster rebuild-witnesses} describes. */
+  void rebuildWitnesses(Location activeSite) {
+    AuditRecord.Builder rebuild =
+        AuditRecord.newBuilder().setEpoch(SimulatedArchive.RESTORED_EPOCH);
+    rebuild
+        .getCommandBuilder()
+        .setAction(OperatorAction.OPERATOR_ACTION_REBUILD_WITNESSES)
+        .setTarget(activeSite.getLabel());
+    List<WitnessMachine> witnesses = getMachines(WitnessMachine.class);
+    witnesses.forEach(Machine::kill);
+    witnesses.forEach(witness -> witness.damageDisk(Machine.DiskDamage.WIPE));
+    // The leases of the lost witnesses end, and their messages leave the network.
+    world.runFor(TimeUnit.SECONDS.toNanos(4));
+    protocolChecker.expectRebuiltWitnesses();
+    witnesses
+        .getFirst()
+        .setContent(InitialState.createRecoveryContent(topology, replicasPerSite, rebuild.build()));
+    witnesses.forEach(Machine::start);
   }
 
   SimulatedWorld getWorld() {
@@ -423,6 +458,9 @@ final class SimulatedCluster {
             journalCheckers.get(shard),
             loop.scheduler(),
             () -> protocolChecker.observeErasure(node, shard))
+        .withAppliedListener(index ->
+            historyChecker.ifPresent(
+                checker -> checker.observeAppliedEntry(shard, index, stateMachine)))
         .withCommandRewriter(command ->
             shard == Topology.SYSTEM_SHARD ? command : paymentCommandRewriter.apply(command));
   }

@@ -121,6 +121,7 @@ public final class Simulator {
       case "customers" -> CustomerSchedule::runSchedule;
       case "slow" -> SlowSchedule::runSchedule;
       case "stale" -> StaleSchedule::runSchedule;
+      case "history" -> HistorySchedule::runSchedule;
       case "cold" -> ColdSchedule::runSchedule;
       case "erasure" -> ColdSchedule::runWithErasure;
       case "sale-kinds" -> new SaleKindComparison();
@@ -153,7 +154,7 @@ public final class Simulator {
 
   private static void exitWithUsage() {
     System.err.println(
-        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|cold|erasure|relay|sale-kinds|FAULT,...]");
+        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|history|cold|erasure|relay|sale-kinds|FAULT,...]");
     System.err.println("FAULT is one of " + List.of(SettlementFault.values()));
     System.exit(2);
   }

@@ -49,7 +49,7 @@ final class StaleSchedule {
 
   /** Runs the schedule of {@code seed}, and throws if the product fails or breaks an invariant. */
   static Schedule.Result runSchedule(long seed, Consumer<String> trace) {
-    return runSchedule(seed, trace, _ -> {});
+    return runSchedule(seed, trace, SimulatedCluster::enableHistoryChecker);
   }
 
   /** Runs it after {@code setup} has changed the cluster. */

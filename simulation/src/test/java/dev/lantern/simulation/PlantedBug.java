@@ -33,6 +33,44 @@ enum PlantedBug {
           "base = configuration.getBase();",
           "base = context.log().getPositionAt(context.replicatedLog().getCommitIndex());"),
       new Edit("replication.witness.MembershipRules", "return wasAbsent &&", "return false &&")),
+  ERASE_A_REPLICA_WITHOUT_STATEMENTS(
+      "history",
+      "no deletion removes a site's last copy",
+      new Edit(
+          "replication.shard.ShardReplica", "isReplaced() && isHeldAtBothSites()", "isReplaced()")),
+  ADVANCE_THE_BASE_WITHOUT_STATEMENTS(
+      "history",
+      "no deletion removes a site's last copy",
+      new Edit("replication.shard.InSyncSet", "index = historyIndex;", "")),
+  DISCARD_AN_EXCLUDED_TAIL(
+      "history",
+      "no deletion removes a site's last copy",
+      new Edit("replication.shard.ShardReplica", "!canRejoinWithLog()", "true")),
+  INSTALL_A_SNAPSHOT_WITHOUT_THE_TAILS_SEGMENTS(
+      "history",
+      "no deletion removes a site's last copy",
+      new Edit(
+          "replication.shard.ReplicaRebuilder",
+          "needed.hasBase() ? needed.getBase() : null",
+          "null")),
+  INSTALL_A_REQUIRED_SNAPSHOT_WITHOUT_THE_TAILS_SEGMENTS(
+      "history",
+      "no deletion removes a site's last copy",
+      new Edit("replication.shard.ReplicaRebuilder", ".setBase(base)", "")),
+  TRIM_THE_TAIL_AFTER_A_TAKEOVER_WITHOUT_STATEMENTS(
+      "history",
+      "no deletion removes a site's last copy",
+      new Edit(
+          "replication.shard.ShardReplica",
+          "Math.min(indexes.getSiteA(), indexes.getSiteB())",
+          "baseIndex")),
+  INSTALL_A_SNAPSHOT_AFTER_A_TAKEOVER_WITHOUT_THE_TAILS_SEGMENTS(
+      "history",
+      "no deletion removes a site's last copy",
+      new Edit(
+          "replication.shard.FollowerStream",
+          "return isLocal && append.hasHistoryIndexes()",
+          "return false && append.hasHistoryIndexes()")),
   /** The rule before format 4. */
   SEAL_ANY_ONE_MEMBER(
       "a new term seals every commit path",

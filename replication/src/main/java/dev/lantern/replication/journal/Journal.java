@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -162,9 +163,16 @@ public final class Journal {
   }
 
   /**
-   * Replaces the record. It is durable no later than the changes that follow, or the next probe.
+   * Replaces the record, except its {@code rebuilt_start_indexes}. It is durable no later than the
+   * changes that follow, or the next probe.
    */
-  public synchronized void storeClusterRecord(ClusterRecord record) {
+  public void storeClusterRecord(ClusterRecord record) {
+    updateClusterRecord(
+        stored -> record.toBuilder().putAllRebuiltStartIndexes(stored.getRebuiltStartIndexesMap()));
+  }
+
+  synchronized void updateClusterRecord(Function<ClusterRecord, ClusterRecord.Builder> update) {
+    ClusterRecord record = update.apply(clusterRecord).build();
     if (!record.equals(clusterRecord)) {
       clusterRecord = record;
       addClusterRecord();
@@ -436,7 +444,7 @@ public final class Journal {
       addPromiseRecord(shard, index);
     });
     // Releases before format 3 cannot read the record, and their clusters have no id.
-    if (clusterRecord.getClusterId() != 0) {
+    if (!clusterRecord.equals(ClusterRecord.getDefaultInstance())) {
       addClusterRecord();
     }
   }

@@ -123,6 +123,28 @@ public final class ShardLog {
     raisePromise(checkpoint.getTerm(), 0);
   }
 
+  /** Records that the log is about to start at {@code startIndex}, which may follow the base. */
+  public void markRebuiltStart(long startIndex) {
+    journal.updateClusterRecord(
+        record -> record.toBuilder().putRebuiltStartIndexes(shard, startIndex));
+  }
+
+  /** Returns whether the log starts where {@link #markRebuiltStart} has recorded. */
+  public boolean hasRebuiltStart() {
+    return getStart().getIndex() > 0 && getStart().getIndex() <= getRebuiltStartIndex();
+  }
+
+  /** Removes the record of {@link #markRebuiltStart} once {@code baseIndex} has reached it. */
+  public void clearRebuiltStartThrough(long baseIndex) {
+    if (getRebuiltStartIndex() > 0 && getRebuiltStartIndex() <= baseIndex) {
+      journal.updateClusterRecord(record -> record.toBuilder().removeRebuiltStartIndexes(shard));
+    }
+  }
+
+  private long getRebuiltStartIndex() {
+    return journal.getClusterRecord().getRebuiltStartIndexesOrDefault(shard, 0);
+  }
+
   public void appendEntry(Entry entry) {
     appendEncodedEntry(entry.toByteString());
   }

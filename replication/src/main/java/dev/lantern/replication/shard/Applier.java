@@ -65,8 +65,11 @@ final class Applier {
     return isSuspended ? Optional.empty() : stateMachine.findHistory();
   }
 
-  boolean hasMissingSegments() {
-    return findHistory().filter(History::hasMissingSegments).isPresent();
+  /** Returns whether the state is loaded, can follow the log, and lacks no segment (R8). */
+  boolean hasAllHistory() {
+    return !isSuspended
+        && !needsSnapshot()
+        && findHistory().filter(History::hasMissingSegments).isEmpty();
   }
 
   /** Returns the index files that the loaded state lacks, if it or its checkpoint lacks any. */
@@ -132,6 +135,7 @@ final class Applier {
     isSuspended = false;
     if (!needsSnapshot() && !log.containsPosition(checkpoint)) {
       // Every committed entry of such a log precedes the checkpoint, so none is lost.
+      log.markRebuiltStart(checkpoint.getIndex());
       log.resumeFromCheckpoint(checkpoint);
     }
   }

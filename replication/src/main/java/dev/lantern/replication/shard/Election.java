@@ -116,7 +116,10 @@ final class Election implements ShardRole {
     Member self = context.getSelf();
     boolean isRebuilt =
         RebuiltJournals.mayStartAfterStandby(
-            configuration, self, context.getLocation(self.getNode()));
+            configuration,
+            self,
+            context.getLocation(self.getNode()),
+            context.log().hasRebuiltStart());
     if (knownBase.getIndex() < index && (isRebuilt || hasSealedTailFrom(knownBase))) {
       return knownBase;
     }

@@ -174,6 +174,7 @@ final class Follower implements ShardRole {
         .setStreamId(append.getStreamId())
         .setDurableIndex(durableIndex)
         .setDurableVersion(durableVersion)
+        .setHasAllHistory(applier != null && applier.hasAllHistory())
         .setIsRebuilding(context.loop().snapshotActivity().isActive())
         .setRebuildProgressCount(context.loop().snapshotActivity().getProgressCount());
   }

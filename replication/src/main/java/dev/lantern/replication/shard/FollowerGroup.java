@@ -5,6 +5,7 @@ import static dev.lantern.replication.shard.ReplicationSettings.FAILURE_TIMEOUT_
 import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.proto.Append;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.HistoryIndexes;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.MembershipChange;
@@ -46,6 +47,7 @@ final class FollowerGroup {
 
   private final SlowFollowers slowFollowers;
   private final DeferredStandbys deferredStandbys;
+  private final SiteHistory siteHistory;
   private final ToLongFunction<Member> durableIndexes = this::getDurableIndex;
   private final ToLongFunction<Member> acknowledgedRounds = this::getAcknowledgedRound;
 
@@ -58,6 +60,9 @@ final class FollowerGroup {
    */
   private List<CommitQuorum> quorums;
 
+  /** Null below format 5, in which a store need not state whether it has all history. */
+  private @Nullable HistoryIndexes historyIndexes;
+
   private boolean isProposalDue;
   private long ownDurableIndex;
   private long grantableIndex;
@@ -68,7 +73,12 @@ final class FollowerGroup {
   private boolean needsMember = true;
 
   FollowerGroup(
-      ShardContext context, InSyncSet inSyncSet, SlowFollowers slowFollowers, long termStartIndex) {
+      ShardContext context,
+      Applier applier,
+      InSyncSet inSyncSet,
+      SlowFollowers slowFollowers,
+      long termStartIndex) {
+    this.siteHistory = new SiteHistory(context, applier, streamsByNode);
     this.context = context;
     this.termStartIndex = termStartIndex;
     this.inSyncSet = inSyncSet;
@@ -102,6 +112,11 @@ final class FollowerGroup {
   /** Returns whether the journal after the base is retained until the other site returns (R4). */
   boolean hasTail() {
     return inSyncSet.getBase() != null && !inSyncSet.isBaseAdvancing();
+  }
+
+  /** Returns whether the journal is retained for a site that is absent or lacks history (R8). */
+  boolean retainsJournal() {
+    return hasTail() || inSyncSet.isBaseHeld();
   }
 
   boolean needsLogReplicas() {
@@ -199,7 +214,7 @@ final class FollowerGroup {
     slowFollowers.removeSlowMembers(followers, inSyncSet);
     healthyMembers.retainAll(followers);
     joiningMembers.retainAll(followers);
-    inSyncSet.updateBase(healthyMembers, getOtherSiteIndex());
+    updateBase(healthyMembers);
     updateStreams();
     admitLateFollowers(followers);
     followers.removeIf(member -> !streamsByNode.containsKey(member.getNode()));
@@ -388,6 +403,25 @@ final class FollowerGroup {
         inSyncSet.createQuorum(joiningMembers).getMinimumAt(site, durableIndexes));
   }
 
+  private void updateBase(List<Member> healthyMembers) {
+    if (!inSyncSet.requiresHistoryStatements()) {
+      inSyncSet.updateBase(healthyMembers, getOtherSiteIndex(), Long.MAX_VALUE);
+      return;
+    }
+    List<String> replicas = inSyncSet.getConfiguration().getReplicasList();
+    Location otherSite = inSyncSet.getOtherSite();
+    long ownIndex = siteHistory.computeHistoryIndex(otherSite.getOtherSite(), replicas);
+    long otherIndex = siteHistory.computeHistoryIndex(otherSite, replicas);
+    inSyncSet.updateBase(healthyMembers, getOtherSiteIndex(), Math.min(ownIndex, otherIndex));
+    // If the store that has stated more loses its disk, the site's others continue from the base.
+    otherIndex = Math.min(otherIndex, getBase() instanceof LogPosition base ? base.getIndex() : 0);
+    historyIndexes =
+        HistoryIndexes.newBuilder()
+            .setSiteA(otherSite == Location.A ? otherIndex : ownIndex)
+            .setSiteB(otherSite == Location.B ? otherIndex : ownIndex)
+            .build();
+  }
+
   private long getCommittedValue(ToLongFunction<Member> acknowledgement) {
     long value = isInstalled() ? Long.MAX_VALUE : 0;
     for (CommitQuorum quorum : quorums) {
@@ -416,6 +450,9 @@ final class FollowerGroup {
     Append.Builder append =
         Append.newBuilder().setVersion(inSyncSet.getConfiguration().getVersion()).setRound(round);
     append.addAllAdoptions(inSyncSet.listAdoptions());
+    if (historyIndexes != null) {
+      append.setHistoryIndexes(historyIndexes);
+    }
     LogPosition base = inSyncSet.getBase();
     return base == null
         ? append

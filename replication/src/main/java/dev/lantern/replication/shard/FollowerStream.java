@@ -3,10 +3,13 @@ package dev.lantern.replication.shard;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Append;
 import dev.lantern.replication.proto.AppendResult;
 import dev.lantern.replication.proto.EntryRange;
+import dev.lantern.replication.proto.HistoryIndexes;
+import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ShardMessage;
 import dev.lantern.replication.proto.SnapshotMessage;
@@ -65,6 +68,7 @@ final class FollowerStream {
   private long durableVersion;
   private long acknowledgedRound;
   private boolean isRebuilding;
+  private boolean hasAllHistory;
 
   private long timedRound;
   private long timedRoundStartNanos;
@@ -132,6 +136,11 @@ final class FollowerStream {
     return isRebuilding;
   }
 
+  /** Returns whether the follower's last response stated that it lacks no segment (R8). */
+  boolean hasAllHistory() {
+    return hasAllHistory;
+  }
+
   /** Returns a number that changes whenever the follower stores more of the log or a snapshot. */
   long getProgress() {
     return durableIndex + rebuildProgressCount;
@@ -197,6 +206,7 @@ final class FollowerStream {
     silentTicks = 0;
     rebuildProgressCount = isAwaitingSnapshot ? result.getRebuildProgressCount() : 0;
     isRebuilding = result.getIsRebuilding();
+    hasAllHistory = result.getHasAllHistory();
     if (!sender.equals(member)) {
       member = sender;
       durableIndex = 0;
@@ -263,8 +273,23 @@ final class FollowerStream {
           SnapshotNeeded.newBuilder()
               .setStartIndex(context.log().getStart().getIndex())
               .setIsUrgent(isUrgent);
+      Append.Builder append = appendFactory.get();
+      if (append.hasBase()) {
+        needed.setBase(
+            mayRetainEarlierTail(append) ? LogPosition.getDefaultInstance() : append.getBase());
+      }
       context.sendSnapshotMessage(node, SnapshotMessage.newBuilder().setNeeded(needed));
     }
+  }
+
+  /**
+   * After a takeover from a tail, the log replicas keep it until this site has its segments (R8).
+   */
+  private boolean mayRetainEarlierTail(Append.Builder append) {
+    HistoryIndexes indexes = append.getHistoryIndexes();
+    long siteIndex =
+        context.getLocation(node) == Location.A ? indexes.getSiteA() : indexes.getSiteB();
+    return isLocal && append.hasHistoryIndexes() && siteIndex < append.getBase().getIndex();
   }
 
   private void restartStream(long agreedIndex) {

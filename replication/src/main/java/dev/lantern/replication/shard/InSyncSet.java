@@ -36,6 +36,8 @@ final class InSyncSet {
   private @Nullable CommitQuorum pendingQuorum;
   private @Nullable LogPosition base;
   private boolean needsLogReplicas;
+  private boolean requiresHistoryStatements;
+  private boolean isBaseHeld;
 
   /** {@code conservativeBase} applies to a set that replaces lost members. */
   InSyncSet(ShardContext context, ClusterView view, LogPosition conservativeBase) {
@@ -93,6 +95,15 @@ final class InSyncSet {
     return allowsTwoPaths && isInstalled() && quorum.hasMemberAt(otherSite);
   }
 
+  /** Returns whether the base waits for a site that lacks segments (R8). */
+  boolean isBaseHeld() {
+    return isBaseHeld && isBaseAdvancing();
+  }
+
+  boolean requiresHistoryStatements() {
+    return requiresHistoryStatements;
+  }
+
   /** Returns the installed base, or the one to propose with a set that has a log replica. */
   @Nullable LogPosition getBase() {
     return base;
@@ -116,6 +127,7 @@ final class InSyncSet {
     isOtherSiteRetired = view.getRetiredSite().equals(otherSite.getLabel());
     // A candidate of an earlier release would take one sealed standby member for a proof.
     allowsTwoPaths = ClusterFormat.hasFormat4(view) && !isOtherSiteRetired;
+    requiresHistoryStatements = ClusterFormat.hasFormat5(view);
   }
 
   /**
@@ -123,8 +135,9 @@ final class InSyncSet {
    *
    * @param healthyMembers the members of the installed set that are keeping up
    * @param otherSiteIndex what every installed or joining member of the other site has fsynced
+   * @param historyIndex through which neither site needs the journal for its segments (R8)
    */
-  void updateBase(Collection<Member> healthyMembers, long otherSiteIndex) {
+  void updateBase(Collection<Member> healthyMembers, long otherSiteIndex, long historyIndex) {
     if (pendingChange != null) {
       return;
     }
@@ -133,7 +146,7 @@ final class InSyncSet {
     // Rebuilt witnesses list every node, in a set that no leader has installed.
     if (configuration.getInstalledTerm() > 0 && quorum.hasMemberAt(otherSite)) {
       if (allowsTwoPaths) {
-        base = advanceBase(otherSiteIndex);
+        base = advanceBase(otherSiteIndex, historyIndex);
       } else if (!needsLogReplicas) {
         base = null;
       } else if (base == null) {
@@ -151,12 +164,19 @@ final class InSyncSet {
   }
 
   /** Returns the latest committed position that every member of the other site has fsynced. */
-  private LogPosition advanceBase(long otherSiteIndex) {
+  private LogPosition advanceBase(long otherSiteIndex, long historyIndex) {
     ReplicatedLog replicatedLog = context.replicatedLog();
     boolean isOtherSiteOnEveryPath = quorum.isBlockedBy(Set.of(otherSite));
     long index = replicatedLog.getCommitIndex();
     if (!isOtherSiteOnEveryPath) {
       index = Math.min(index, otherSiteIndex);
+    }
+    if (requiresHistoryStatements && isInstalled() && base != null) {
+      replicatedLog.recordBase(base);
+    }
+    isBaseHeld = historyIndex < index && canHoldBase();
+    if (isBaseHeld) {
+      index = historyIndex;
     }
     if (index >= context.log().getStart().getIndex()) {
       replicatedLog.recordBase(context.log().getPositionAt(index));
@@ -167,6 +187,14 @@ final class InSyncSet {
             && knownBase.getIndex() < context.log().getStart().getIndex()
         ? LogPositions.getLater(conservativeBase, knownBase)
         : knownBase;
+  }
+
+  /**
+   * Returns false if this site takes over from a tail or adopts the survivors. A new tail then
+   * starts at this log's end, and the log replicas retain the earlier entries by themselves.
+   */
+  private boolean canHoldBase() {
+    return !configuration.getAdoptSurvivors() && quorum.hasMemberAt(otherSite.getOtherSite());
   }
 
   /** Returns the nodes to which the leader must stream its log. */

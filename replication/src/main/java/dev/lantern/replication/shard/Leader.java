@@ -79,7 +79,8 @@ final class Leader implements ShardRole, Leadership {
     this.termStartIndex = context.log().getLastIndex() + 1;
     InSyncSet inSyncSet = new InSyncSet(context, view, conservativeBase);
     this.followers =
-        new FollowerGroup(context, inSyncSet, new SlowFollowers(context, view), termStartIndex);
+        new FollowerGroup(
+            context, applier, inSyncSet, new SlowFollowers(context, view), termStartIndex);
     this.progress = new LeaderProgress(context, view.getShards(context.shard()));
     this.roundTimer =
         new RoundTimer(
@@ -224,7 +225,7 @@ final class Leader implements ShardRole, Leadership {
     ShardLog log = context.log();
     return log.getCacheBytes() > MAX_UNCOMMITTED_BYTES
         || pendingGrants.size() > MAX_PENDING_GRANT_COUNT
-        || (followers.hasTail() && log.getByteCount() > context.getTailQuotaBytes());
+        || (followers.retainsJournal() && log.getByteCount() > context.getTailQuotaBytes());
   }
 
   @Override

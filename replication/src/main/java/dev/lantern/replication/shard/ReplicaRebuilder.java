@@ -3,6 +3,7 @@ package dev.lantern.replication.shard;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EntryRange;
+import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.ManifestRequest;
 import dev.lantern.replication.proto.ManifestResponse;
 import dev.lantern.replication.proto.RangeResponse;
@@ -75,6 +76,7 @@ final class ReplicaRebuilder {
 
   private long minIndex;
   private long leaderCommitIndex;
+  private @Nullable LogPosition leaderBase;
   private boolean isUrgent;
   private boolean isShortOfSpace;
   private boolean sourceLacksSegments;
@@ -116,6 +118,7 @@ final class ReplicaRebuilder {
       return;
     }
     isUrgent = needed.getIsUrgent();
+    leaderBase = needed.hasBase() ? needed.getBase() : null;
     minIndex = Math.max(needed.getStartIndex(), context.log().getStart().getIndex());
     if (!isTransferring()) {
       copiedBytes = 0;
@@ -252,8 +255,11 @@ final class ReplicaRebuilder {
         && (state == State.IDLE || state == State.CATCHING_UP)
         && !configuration.getLeader().equals(context.getSelf())
         && (applier.needsSnapshot() || context.log().getLastIndex() < index)) {
+      // No leader names its base, which is at or after this one.
+      LogPosition base =
+          configuration.hasBase() ? configuration.getBase() : configuration.getInitialBase();
       handleSnapshotNeeded(
-          SnapshotNeeded.newBuilder().setStartIndex(index).setIsUrgent(true).build());
+          SnapshotNeeded.newBuilder().setStartIndex(index).setIsUrgent(true).setBase(base).build());
     }
   }
 
@@ -314,8 +320,7 @@ final class ReplicaRebuilder {
       if (needsTailSegments()) {
         applier.findHistory().map(History::getBuiltEnd).ifPresent(request::setFirstSegmentSequence);
         // Without the base, this replica is no copy of them, and a lost one must not stop its join.
-        request.setRequiresEverySegment(
-            !applier.needsSnapshot() && context.holdsBase(configuration));
+        request.setRequiresEverySegment(!applier.needsSnapshot() && holdsBase());
       }
       context.sendSnapshotMessage(
           sources.getSource(), SnapshotMessage.newBuilder().setManifestRequest(request));
@@ -331,7 +336,15 @@ final class ReplicaRebuilder {
     boolean isSiteAbsent =
         configuration.getInSyncList().stream()
             .noneMatch(member -> context.getLocation(member.getNode()) == site);
-    return applier.getAppliedIndex() > 0 && (isSiteAbsent || context.holdsBase(configuration));
+    return context.log().getLastIndex() > 0 && (isSiteAbsent || holdsBase());
+  }
+
+  /** The leader's base waits for this store if the site's members lack segments (R8). */
+  private boolean holdsBase() {
+    return context.holdsBase(configuration)
+        || (leaderBase != null
+            && context.log().getLastIndex() > 0
+            && context.replicatedLog().includesPosition(leaderBase));
   }
 
   private void sendLease() {
@@ -408,7 +421,7 @@ final class ReplicaRebuilder {
    * other may be the last copy of the shard, unless a source has just offered a newer one.
    */
   private void discardStateIfUnneeded() {
-    if (applier.isSuspended() || (context.holdsBase(configuration) && !applier.needsSnapshot())) {
+    if (applier.isSuspended() || (holdsBase() && !applier.needsSnapshot())) {
       waitForSpace();
       return;
     }

@@ -1,10 +1,12 @@
 package dev.lantern.replication.shard;
 
 import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.HistoryIndexes;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.LogSummary;
 import dev.lantern.replication.proto.ReplicaReport;
@@ -18,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's replica of one shard, and the changes of its {@link ShardRole}. */
 final class ShardReplica {
+  /** How long an appointed store may replace its state before another candidate gets a turn. */
+  private static final int INSTALLATION_TIMEOUT_TICKS = 200;
+
   private final ShardContext context;
   private final ShardLog log;
   private final Fetcher fetcher;
   private final FetchServer fetchServer;
   private final TailCopier tailCopier;
   private final HistoryTransfers history;
+  private final HistoryStatements statements;
   private final Set<String> sealingNodes = new HashSet<>();
 
   /** Both are null on a log replica. */
@@ -37,6 +43,12 @@ final class ShardReplica {
 
   /** A term in which this replica has stopped leading, and which it must not start again. */
   private long resignedTerm = -1;
+
+  /** The highest indexes of any leader, since a new one knows nothing of a lost site (R8). */
+  private @Nullable HistoryIndexes historyIndexes;
+
+  /** For how long this store has been appointed without starting its election. */
+  private int appointedTicks;
 
   ShardReplica(
       int shard,
@@ -55,6 +67,7 @@ final class ShardReplica {
             : new StoreHistoryTransfers(context, applier, fetcher);
     this.fetchServer = new FetchServer(context, history::findDelta);
     this.tailCopier = new TailCopier(context, fetcher);
+    this.statements = new HistoryStatements(context);
     this.role = new Follower(context, applier);
     if (applier != null) {
       applier.setReloadListener(this::resignTerm);
@@ -75,9 +88,11 @@ final class ShardReplica {
       case Follower _ -> startElectionIfAppointed();
     }
     history.updateRole(view, role);
-    if (applier == null && log.getLastIndex() > 0 && isExcluded()) {
-      discardLog();
+    if (configuration.getAdoptSurvivors()) {
+      // The adopted log can end before them.
+      historyIndexes = null;
     }
+    discardLogIfUnneeded();
   }
 
   void handleMessage(ShardMessage message) {
@@ -90,7 +105,12 @@ final class ShardReplica {
       case FETCH -> fetchServer.handleRequest(senderNode, message.getFetch());
       case FETCH_STATUS -> fetcher.handleStatus(message.getFetchStatus());
       case FETCH_RESULT -> fetcher.handleResult(senderNode, message.getFetchResult());
-      case HISTORY -> history.handleMessage(senderNode, message.getHistory());
+      case HISTORY -> {
+        if (message.getHistory().hasProgressResponse()) {
+          statements.recordProgress(senderNode, message.getHistory().getProgressResponse());
+        }
+        history.handleMessage(senderNode, message.getHistory());
+      }
       case SNAPSHOT -> {
         if (snapshots != null) {
           snapshots.handleMessage(message);
@@ -108,6 +128,9 @@ final class ShardReplica {
   }
 
   void handleTick() {
+    discardLogIfUnneeded();
+    statements.handleTick(view, isReplaced() || isExcludedLogReplica());
+    appointedTicks = isAppointed() && role instanceof Follower ? appointedTicks + 1 : 0;
     history.updateRole(view, role);
     history.handleTick();
     fetcher.handleTick();
@@ -118,7 +141,8 @@ final class ShardReplica {
           configuration,
           follower.isBeforeLeaderStart()
               || (canApply && (follower.isLeaderSilent() || follower.isCopyingTail())),
-          history.hasDeltaAhead());
+          history.hasDeltaAhead(),
+          snapshots != null && snapshots.isWaitingForSegments());
       if (snapshots != null && snapshots.isWaitingForSegments()) {
         follower.resumeTailCopy();
       } else if (view.getShardsCount() > 0 && tailCopier.isExhausted(configuration)) {
@@ -129,6 +153,7 @@ final class ShardReplica {
     if (snapshots != null) {
       snapshots.handleTick(configuration, isExcluded());
     }
+    log.clearRebuiltStartThrough(context.replicatedLog().getKnownBase().getIndex());
     log.trimThrough(getTrimIndex());
   }
 
@@ -155,24 +180,16 @@ final class ShardReplica {
         .setReachesLogReplica(
             (role instanceof Leader leader && leader.getProgress().reachesLogReplica())
                 || (role instanceof Election election && election.isWaitingForLogReplica()))
+        .setHasRebuiltStart(log.hasRebuiltStart())
         .setJournalBytes(log.getByteCount())
         .setNeedsSnapshot(applier != null && applier.needsSnapshot())
-        .setHasMissingSegments(applier != null && applier.hasMissingSegments())
+        .setHasMissingSegments(applier != null && !applier.hasAllHistory())
         .build();
   }
 
-  /**
-   * Returns whether this store no longer hosts the shard and may erase it. While a site is absent,
-   * this store can be the only one there that holds the base.
-   */
+  /** Returns whether this store no longer hosts the shard, and may erase it (R8). */
   boolean isObsolete() {
-    String node = context.getSelf().getNode();
-    return applier != null
-        && !applier.isSuspended()
-        && isExcluded()
-        && !configuration.hasBase()
-        && !configuration.getReplicasList().contains(node)
-        && !configuration.getLeader().getNode().equals(node);
+    return isReplaced() && isHeldAtBothSites();
   }
 
   ReplicatedLog getReplicatedLog() {
@@ -216,11 +233,21 @@ final class ShardReplica {
       case Leader leader when leader.isServing() -> ReplicaRole.REPLICA_ROLE_LEADER;
       case Leader _ -> ReplicaRole.REPLICA_ROLE_CANDIDATE;
       case Election election when !election.hasFailed() -> ReplicaRole.REPLICA_ROLE_CANDIDATE;
+      case Follower _ when isAboutToStartElection() -> ReplicaRole.REPLICA_ROLE_CANDIDATE;
       case Election _, Follower _ ->
           isAppointed()
               ? ReplicaRole.REPLICA_ROLE_FAILED_CANDIDATE
               : ReplicaRole.REPLICA_ROLE_FOLLOWER;
     };
+  }
+
+  /** An installation, such as that of a delta, only postpones the election. */
+  private boolean isAboutToStartElection() {
+    return isAppointed()
+        && configuration.getTerm() != resignedTerm
+        && applier != null
+        && !applier.needsSnapshot()
+        && appointedTicks < INSTALLATION_TIMEOUT_TICKS;
   }
 
   private int getStallTicks() {
@@ -237,6 +264,9 @@ final class ShardReplica {
           .getAppend()
           .getAdoptionsList()
           .forEach(context.replicatedLog()::requireNoAbandonedEntries);
+      if (message.getAppend().hasHistoryIndexes()) {
+        recordHistoryIndexes(message.getAppend().getHistoryIndexes());
+      }
       if (follower.handleAppend(senderNode, message.getAppend()) && snapshots != null) {
         snapshots.handleAcceptedRange(message.getAppend().getRange());
       }
@@ -246,6 +276,17 @@ final class ShardReplica {
       sealLog(senderNode);
     } else if (message.hasSealResult() && role instanceof Election election) {
       election.handleSealResult(message.getSender(), message.getSealResult());
+    }
+  }
+
+  private void recordHistoryIndexes(HistoryIndexes indexes) {
+    if (applier == null) {
+      HistoryIndexes previous = Objects.requireNonNullElse(historyIndexes, indexes);
+      historyIndexes =
+          HistoryIndexes.newBuilder()
+              .setSiteA(Math.max(previous.getSiteA(), indexes.getSiteA()))
+              .setSiteB(Math.max(previous.getSiteB(), indexes.getSiteB()))
+              .build();
     }
   }
 
@@ -332,6 +373,43 @@ final class ShardReplica {
         && configuration.getInSyncList().stream().noneMatch(m -> m.getNode().equals(node));
   }
 
+  /** While a site is absent, this store can be the only one there that holds the base. */
+  private boolean isReplaced() {
+    String node = context.getSelf().getNode();
+    return applier != null
+        && !applier.isSuspended()
+        && isExcluded()
+        && !configuration.hasBase()
+        && !configuration.getReplicasList().contains(node)
+        && !configuration.getLeader().getNode().equals(node);
+  }
+
+  private boolean isHeldAtBothSites() {
+    return statements.isHeldAtBothSites(view, context.replicatedLog().getCommitIndex());
+  }
+
+  private boolean isExcludedLogReplica() {
+    return applier == null && log.getLastIndex() > 0 && isExcluded();
+  }
+
+  /** A log replica keeps a tail with which it can rejoin, and with that tail its deltas (R8). */
+  private void discardLogIfUnneeded() {
+    if (isExcludedLogReplica()
+        && (!ClusterFormat.hasFormat5(view)
+            || !view.getRetiredSite().isEmpty()
+            || !canRejoinWithLog()
+            || isHeldAtBothSites())) {
+      discardLog();
+    }
+  }
+
+  private boolean canRejoinWithLog() {
+    if (role instanceof Follower follower && follower.getBase() instanceof LogPosition base) {
+      return log.getStart().getIndex() <= base.getIndex();
+    }
+    return !configuration.hasBase() || log.containsPosition(configuration.getBase());
+  }
+
   private void discardLog() {
     fetcher.cancelRequest();
     context.replicatedLog().resetTo(LogPosition.getDefaultInstance());
@@ -359,6 +437,9 @@ final class ShardReplica {
       long baseIndex = leaderBase == null ? 0 : leaderBase.getIndex();
       if (!(role instanceof Follower follower && follower.isBaseAdvancing())) {
         baseIndex = Math.min(baseIndex, configuration.getBase().getIndex());
+      }
+      if (historyIndexes instanceof HistoryIndexes indexes) {
+        baseIndex = Math.min(baseIndex, Math.min(indexes.getSiteA(), indexes.getSiteB()));
       }
       return history.limitTrimIndex(Math.min(baseIndex, context.replicatedLog().getCommitIndex()));
     }

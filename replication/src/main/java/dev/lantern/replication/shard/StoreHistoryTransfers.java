@@ -188,15 +188,25 @@ final class StoreHistoryTransfers implements HistoryTransfers {
     }
   }
 
-  private void sendProgress(String logReplicaNode) {
+  private void sendProgress(String requesterNode) {
     if (!applier.isSuspended()) {
       StoreProgress.Builder progress =
           StoreProgress.newBuilder()
               .setCheckpointIndex(applier.getStateMachine().getCheckpointPosition().getIndex())
-              .setHasBacklog(applier.findBacklog().isPresent());
+              .setHasBacklog(applier.findBacklog().isPresent())
+              .setHasAllHistory(isListedReplica() && applier.hasAllHistory());
       context.sendHistoryMessage(
-          logReplicaNode, HistoryMessage.newBuilder().setProgressResponse(progress));
+          requesterNode, HistoryMessage.newBuilder().setProgressResponse(progress));
     }
+  }
+
+  /** A store that is about to delete its replica must not justify another store's deletion. */
+  private boolean isListedReplica() {
+    return lastView.getShardsCount() > 0
+        && lastView
+            .getShards(context.shard())
+            .getReplicasList()
+            .contains(context.getSelf().getNode());
   }
 
   private void closeBacklogFetcher() {

@@ -36,11 +36,18 @@ final class TailCopier {
    *
    * @param needsEntries no leader sends any
    * @param hasDeltaAhead most of the tail can be skipped, which saves a snapshot later
+   * @param needsSegments no snapshot has the segments that the entries produce
    */
-  void handleTick(ShardConfiguration configuration, boolean needsEntries, boolean hasDeltaAhead) {
+  void handleTick(
+      ShardConfiguration configuration,
+      boolean needsEntries,
+      boolean hasDeltaAhead,
+      boolean needsSegments) {
     String self = context.getSelf().getNode();
     boolean isLogReplica = context.isLogReplica(self);
-    boolean hasBase = configuration.hasBase() || (isLogReplica && configuration.hasInitialBase());
+    boolean hasBase =
+        configuration.hasBase()
+            || ((isLogReplica || needsSegments) && configuration.hasInitialBase());
     if (!needsEntries || !hasBase || (hasCandidateInSite(configuration) && !hasDeltaAhead)) {
       fetcher.cancelRequest();
       return;

@@ -36,6 +36,7 @@ public final class MemoryDisk {
   String importSource = "";
   private MemoryCheckpoint checkpoint = MemoryCheckpoint.getDefaultInstance();
   private Times times = Times.FAST;
+  private long checkpointNanos = TimeUnit.MILLISECONDS.toNanos(5);
   private long capacityBytes = Long.MAX_VALUE;
   private MemoryObjects coldObjects = new MemoryObjects();
   private long hotWindowBytes = Long.MAX_VALUE;
@@ -47,6 +48,11 @@ public final class MemoryDisk {
 
   public void setTimes(Times times) {
     this.times = times;
+  }
+
+  /** Sets how long it takes to write a checkpoint. */
+  public void setCheckpointNanos(long checkpointNanos) {
+    this.checkpointNanos = checkpointNanos;
   }
 
   /** Limits the size of the checkpoint and a received snapshot together. */
@@ -102,6 +108,10 @@ public final class MemoryDisk {
 
   Times getTimes() {
     return times;
+  }
+
+  long getCheckpointNanos() {
+    return checkpointNanos;
   }
 
   long getCapacityBytes() {

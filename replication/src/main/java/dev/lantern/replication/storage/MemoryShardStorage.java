@@ -16,14 +16,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A deterministic {@link ShardStorage} for simulation. Each checkpoint copies the whole state. */
 public final class MemoryShardStorage implements ShardStorage {
-  private static final long WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int CHUNK_BYTES = 16 * 1024;
 
   private final Scheduler scheduler;
@@ -147,7 +145,7 @@ public final class MemoryShardStorage implements ShardStorage {
     long startGeneration = generation;
     isCheckpointing = true;
     scheduleTask(
-        WRITE_DELAY_NANOS,
+        disk.getCheckpointNanos(),
         () -> {
           isCheckpointing = false;
           if (generation == startGeneration) {

@@ -82,7 +82,10 @@ final class ClusterHealth {
   /** Returns whether {@code store} has reported a replica of {@code shard} with all its history. */
   boolean isWholeCopy(String store, int shard) {
     ReplicaReport replica = getNode(store).getReplica(shard);
-    return replica.hasLast() && !replica.hasRebuild() && !replica.getHasMissingSegments();
+    return replica.hasLast()
+        && !replica.hasRebuild()
+        && !replica.getNeedsSnapshot()
+        && !replica.getHasMissingSegments();
   }
 
   /** Returns the condition of {@code node} as a shard leader or as a lease holder. */

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param payments whether merchants' payments are served, which takes more than {@code serving}
  * @param takeoverObstacle why the standby cannot take over, or null if it can
  * @param standbyInSync whether every shard has an in-sync member in the standby site
- * @param fullyReplicated whether every shard's in-sync stores are exactly its replicas
+ * @param fullyReplicated whether every shard's in-sync stores are exactly its replicas, and lack no
+ *     segment
  * @param upgradeWaitingFor the nodes, down or of an older release, that keep the format version
  *     down
  * @param movingReplicas whether replicas are still moving to an added store or off a retired one

@@ -95,7 +95,9 @@ record StatusReporter(
         getContinuousMembers(shard).map(Topology.Node::name).collect(Collectors.toSet());
     return shard.getInstalledTerm() == shard.getTerm()
         && members.size() == shard.getInSyncCount()
-        && members.equals(expectedNodes);
+        && members.equals(expectedNodes)
+        && shard.getReplicasList().stream()
+            .allMatch(store -> health.isWholeCopy(store, shard.getShard()));
   }
 
   private Stream<Topology.Node> getContinuousMembers(ShardConfiguration shard) {

@@ -53,9 +53,13 @@ record SurvivingLogs(Topology topology, ClusterHealth health) {
    */
   boolean needsOtherSite(String store, ShardConfiguration shard) {
     NodeHealth node = health.getNode(store);
-    long startIndex = node.getReplica(shard.getShard()).getStartIndex();
+    ReplicaReport replica = node.getReplica(shard.getShard());
+    long startIndex = replica.getStartIndex();
     return RebuiltJournals.mayStartAfterStandby(
-            shard, node.getReport().getStore().getMember(), topology.getNode(store).location())
+            shard,
+            node.getReport().getStore().getMember(),
+            topology.getNode(store).location(),
+            replica.getHasRebuiltStart())
         && startIndex > shard.getInitialBase().getIndex()
         && listLogs(shard).stream()
             .filter(log -> topology.getNode(log.node()).role() == Role.LOG_REPLICA)

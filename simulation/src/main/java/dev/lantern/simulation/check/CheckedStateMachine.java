@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 
 /** Checks what replication promises to any {@link StateMachine}, and delegates to the real one. */
@@ -24,6 +25,7 @@ public final class CheckedStateMachine implements StateMachine {
   private final Scheduler scheduler;
   private final Runnable onErased;
   private UnaryOperator<ByteString> commandRewriter = UnaryOperator.identity();
+  private LongConsumer onApplied = _ -> {};
   private Cancellable readTimer = () -> {};
   private long appliedIndex;
 
@@ -44,6 +46,12 @@ public final class CheckedStateMachine implements StateMachine {
     return this;
   }
 
+  /** Passes the index of each applied entry to {@code listener}. */
+  public CheckedStateMachine withAppliedListener(LongConsumer listener) {
+    onApplied = listener;
+    return this;
+  }
+
   @Override
   public LogPosition getCheckpointPosition() {
     return delegate.getCheckpointPosition();
@@ -58,6 +66,7 @@ public final class CheckedStateMachine implements StateMachine {
     }
     checker.checkAppliedEntry(position, epoch, commands);
     delegate.applyEntry(position, epoch, commands.stream().map(commandRewriter).toList());
+    onApplied.accept(position.getIndex());
   }
 
   @Override
