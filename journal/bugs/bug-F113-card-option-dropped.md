@@ -18,3 +18,5 @@ is therefore refused unless it names the card option too.
 **Cost.** About 5 bytes in a payment that has one of these card options.
 
 **Limit.** A PaymentIntent that 0.4.0 created does not say which parameter set its value. That value counts as the top-level one, as it did.
+
+**Rerun.** The script passes: the payment is `requires_capture`.

@@ -11,3 +11,5 @@
 **Tests.** `MerchantListenerTest.refusesARequestInAnotherAccountsContext`, and a case of `PlainRequestTest`.
 
 **Cost.** A program that sends the header gets 400, and must use that account's key.
+
+**Rerun.** The script passes: status 400, and no balance changes.

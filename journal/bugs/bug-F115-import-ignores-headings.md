@@ -16,3 +16,5 @@ Cells were dropped too. A holder or a currency without an account is now an erro
 **Cost.** A file with an unrelated column such as `Default Currency` must lose that column.
 
 **Limit.** The keywords are English. A heading in another language is printed, and not refused.
+
+**Rerun.** The script passes.

@@ -19,3 +19,5 @@
 The data of 0.4.0 does not tell a lost mark from an account that was removed and set on purpose, so such an account is marked again too.
 
 **Limit.** A mark that 0.4.0 lost stays lost if retention has deleted the return.
+
+**Rerun.** Both scripts pass, the first with no wrong transfer in 12 runs. A sandbox also lost a mark under the code before this fix, and was restarted with the fix. Its next run restored the mark and paid nothing, and the account was paid after its removal and setting.

@@ -12,3 +12,5 @@ Queued refunds that no longer fit are then declined, as they are when the disput
 **Tests.** `DisputeTest.adoptsALostRefundOfAChargeThatWasDisputedLater`, with a partial and a whole dispute. No test covers the decline of queued refunds after an adoption.
 
 **Cost.** It changes replicated state, so it waits for format 5. Until the upgrade ends the adoption is still refused, and its exception stays open.
+
+**Rerun.** The script passes: the refund is adopted, and the run pays 460.00.

@@ -12,3 +12,5 @@ It uses the existing `ListOperations`, so it works with leaders of 0.4.0. Lists 
 **Tests.** `ListPollingTest.skipsNoFilteredTransaction`, with leader changes and clock errors.
 
 **Cost.** One more read of each shard for a filtered request, and a commit in each shard whose journal time is behind.
+
+**Rerun.** The script passes: four pollers each got all 1,500 transactions.

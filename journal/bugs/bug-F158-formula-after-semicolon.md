@@ -11,3 +11,5 @@
 **Tests.** `SpreadsheetCellsTest.marksEachCellThatAnotherSeparatorWouldStart`. It takes over the case of a leading tab, which now gets a second apostrophe.
 
 **Cost.** Such text has further apostrophes in the CSV.
+
+**Rerun.** The script passes. No spreadsheet program was run.

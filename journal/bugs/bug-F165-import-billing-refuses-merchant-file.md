@@ -11,3 +11,5 @@
 **Tests.** `BillingCommandsTest.acceptsAMerchantFileAndPrintsWhatItIgnores`. `refusesAFileWhoseValuesWouldChangeNothing` replaces the case that expected an error for one empty row.
 
 **Cost.** None.
+
+**Rerun.** The script passes.
