@@ -10,6 +10,7 @@ and by a model-run review.
 | The declined card of a redacted customer | It was never bound | [F153](bug-F153-declined-verification-unbound.md) |
 | A failed capture's metadata | The payment's state forgets that capture | The `PAYMENT_CAPTURE` index |
 | A card with a retired short id | Its redaction and detachment got `resource_missing` | Both accept the id |
+| The earlier revisions of a PaymentIntent that first named a customer during its redaction | Applying that revision may read no record | It leaves a task, which the leader's next pass completes within an hour |
 
 **The check** called the function that erases. `RecordInspector` now demands a reason for each ciphertext, and follows a record's links to its payment, root and customer.
 It still finds the changes of a detached card only by their marks.
@@ -20,9 +21,9 @@ A changed rule in `RecordErasure` was rejected on paper: it would have rewritten
 
 **The repair cannot find** a card that a browser sent to a SetupIntent without an idempotency key, or link a declined card from a secret key to its customer. Redact those by id.
 
-**Tests.** `ErasureTest` has the first, second and fourth row, each with data from format 4. `StoredCardUseTest` has the second and the last.
+**Tests.** `ErasureTest` has the first, second, fourth and last row, each also with data from format 4. `StoredCardUseTest` has the second and the fifth.
 `InspectionTest` plants the records that each bug leaves, and requires a finding for each.
 
-**Scripts.** Not rerun yet.
+**Scripts.** All three pass on real processes: no file holds the data, and the check exits with 0.
 
 **Cost.** One table entry for each payment that saves a stored card and for each capture with metadata. One read of the whole history after the upgrade. Format 5.

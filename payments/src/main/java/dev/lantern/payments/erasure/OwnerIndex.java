@@ -53,6 +53,31 @@ public final class OwnerIndex {
     return listSequences(TableKeys.PAYMENT_CAPTURE, paymentSequence, 0, Integer.MAX_VALUE);
   }
 
+  /**
+   * Returns the first revision that named a redacted customer, and whose predecessors the leader
+   * has yet to read and redact, or 0.
+   */
+  public long findRevisionTask() {
+    long[] sequence = {0};
+    storage.scanEntries(
+        TableKeys.REVISION_TASK.createKey(0),
+        TableKeys.REVISION_TASK.createKey(Long.MAX_VALUE),
+        false,
+        (key, _) -> {
+          sequence[0] = TableKeys.getNumber(key);
+          return false;
+        });
+    return sequence[0];
+  }
+
+  void addRevisionTask(long sequence) {
+    storage.putEntry(TableKeys.REVISION_TASK.createKey(sequence), new byte[0]);
+  }
+
+  void removeRevisionTask(long sequence) {
+    storage.deleteEntry(TableKeys.REVISION_TASK.createKey(sequence));
+  }
+
   void addCapture(long paymentSequence, long captureSequence) {
     addEntry(TableKeys.PAYMENT_CAPTURE, paymentSequence, captureSequence);
   }
@@ -91,6 +116,9 @@ public final class OwnerIndex {
     long timeMs = intent.getCreatedAtMs();
     if (intent.getKind() != OperationKind.CUSTOMER_CHANGE) {
       table.redactRecord(sequence, timeMs);
+      if (intent.hasRevision() && table.hasStartedRepair()) {
+        addRevisionTask(sequence);
+      }
     } else if (CustomerChanges.hasType(intent, CustomerChange.Type.CARD_BOUND)) {
       table.redactRecord(
           References.getSequence(CustomerChanges.getObjectReference(intent)), timeMs);

@@ -60,6 +60,10 @@ public record RepairPlanner(SegmentedStorage storage, ErasureTable table) {
   private boolean tryPlanRecord(
       Operation operation, long tokenCutoffMs, ErasureCommand.Builder command) {
     long sequence = References.getSequence(operation.getReference());
+    if (operation.hasRevision()
+        && table.getMark(sequence).getRedactedAtMs() == operation.getCreatedAtMs()) {
+      command.getRepairBuilder().addLateRevisionSequences(sequence);
+    }
     if (RecordErasure.savesStoredCard(operation) && !Operations.isUnsuccessful(operation)) {
       command.addCardSequences(sequence);
     } else if (RecordErasure.isCaptureWithMetadata(operation)

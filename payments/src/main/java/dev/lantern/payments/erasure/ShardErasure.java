@@ -74,6 +74,7 @@ public final class ShardErasure {
     if (command.getRedactedCustomer() != 0) {
       owners.addRedactedCustomer(command.getRedactedCustomer(), timeMs);
     }
+    command.getFinishedRevisionSequencesList().forEach(owners::removeRevisionTask);
     if (command.hasRepair()) {
       applyRepair(command.getRepair(), timeMs, nextSequence);
     }
@@ -109,6 +110,7 @@ public final class ShardErasure {
 
   private void applyRepair(RepairStep step, long timeMs, long nextSequence) {
 
+    step.getLateRevisionSequencesList().forEach(owners::addRevisionTask);
     for (RepairStep.Capture capture : step.getCapturesList()) {
       owners.addCapture(capture.getPaymentSequence(), capture.getSequence());
       if (capture.getIsFailed()

@@ -73,6 +73,8 @@ public enum TableKeys {
   REDACTED_CARD(51),
   /** Format 5. Empty, by the sequence numbers of a payment and of a capture with metadata. */
   PAYMENT_CAPTURE(52),
+  /** Format 5. Empty, by the sequence number of a revision whose predecessors await redaction. */
+  REVISION_TASK(53),
   /** By the reference of a customer: when its redaction reached this shard. Empty in format 4. */
   REDACTED_CUSTOMER(45);
 

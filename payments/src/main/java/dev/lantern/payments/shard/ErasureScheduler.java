@@ -6,8 +6,11 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.WallClock;
 import dev.lantern.payments.erasure.RepairPlanner;
 import dev.lantern.payments.erasure.ShardErasure;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.ErasureCommand;
 import dev.lantern.payments.proto.ErasureState;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.RepairStep;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.replication.cluster.ClusterFormat;
@@ -175,13 +178,31 @@ final class ErasureScheduler {
               current.getTokenHorizon(), nowMs - settings.getTokenLifetime().toMillis());
       command.setTokenHorizon(Math.min(sequence, current.getTokenEnd()));
     }
+    planRevisionTask(command);
     return command.build();
+  }
+
+  private void planRevisionTask(ErasureCommand.Builder command) {
+    long sequence = erasure.getOwners().findRevisionTask();
+    if (sequence == 0) {
+      return;
+    }
+    if (state.findOperation(References.createReference(state.getShard(), sequence))
+            instanceof Operation revision
+        && state.findOperation(Revisions.getRootReference(revision)) instanceof Operation root) {
+      state.getLifecycle().getRevisions().listRevisions(root).stream()
+          .map(predecessor -> References.getSequence(predecessor.getReference()))
+          .filter(predecessorSequence -> predecessorSequence < sequence)
+          .forEach(command::addRedactedSequences);
+    }
+    command.addFinishedRevisionSequences(sequence);
   }
 
   private boolean hasWork(ErasureCommand command) {
     ErasureState current = erasure.getTable().getState();
     return command.getCardHorizon() > current.getCardHorizon()
         || command.getTokenHorizon() > current.getTokenHorizon()
+        || command.getFinishedRevisionSequencesCount() > 0
         || erasure.hasUnfinishedWork();
   }
 

@@ -12,6 +12,7 @@ import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.AuditReport;
 import dev.lantern.payments.proto.CustomerChange;
 import dev.lantern.payments.proto.CustomerChange.Type;
@@ -172,6 +173,33 @@ class ErasureTest {
         .containsExactly(false, false, false, true);
     assertThat(List.of(setup, card)).allMatch(record -> read(record).getEncryptedCard().isEmpty());
     assertThatReplicasAgree();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void redactsThePredecessorsOfARevisionThatNamesARedactedCustomer(boolean isUpgraded) {
+    startInFormat(isUpgraded);
+    long customerReference = createCustomer().getReference();
+    Operation root = submit(createPayment(OperationKind.CHECKOUT, 0));
+    Operation update = submitRevision(root, 0);
+    eraseData(MERCHANT, Target.CUSTOMER_OBJECTS, customerReference);
+    Operation lateUpdate = submitRevision(update, customerReference);
+    Operation nextUpdate = submitRevision(lateUpdate, 0);
+    cluster.setFormatVersion(FormatVersions.FORMAT_5);
+
+    advanceToDay(1);
+    advanceToDay(2);
+
+    assertThat(List.of(root, update, lateUpdate, nextUpdate))
+        .map(this::hasDescription)
+        .containsExactly(false, false, false, true);
+    assertThatReplicasAgree();
+  }
+
+  private Operation submitRevision(Operation latest, long customerReference) {
+    return submit(
+        createPayment(OperationKind.CHECKOUT_UPDATE, customerReference)
+            .setRevision(Revisions.createNextRevision(latest)));
   }
 
   @Test
