@@ -133,6 +133,33 @@ class DeferredOperationTest {
                 .toList());
   }
 
+  @ParameterizedTest
+  @CsvSource({"D,false", "D,true", "E,true"})
+  void sendsARefundAgainOnlyIfAnInquiryConfirmsItsAcknowledgedVoid(
+      AcquirerContract contract, boolean isSettled) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    fixture.acquirer.hideReversalResults();
+    fixture.acquirer.hideReversalResultsById();
+    List<Operation> sales = createSales(fixture);
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    submitFollowUps(fixture, OperationKind.REFUND, sales);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    RecoveryScenarios.rejectListUntilVoids(fixture);
+    fixture.runFor(Duration.ofMinutes(10));
+    if (isSettled) {
+      fixture.acquirer.runCutoff();
+    }
+
+    fixture.acquirer.setMode(Mode.NORMAL);
+    fixture.runFor(Duration.ofMinutes(3));
+
+    assertThat(fixture.getSentCalls(REFUND).size()).isEqualTo(sales.size() * (isSettled ? 1 : 2));
+    fixture.closeBatch();
+    fixture.readOutcomes();
+    assertPaidOnce(fixture, sales);
+  }
+
   @Test
   void sendsNoRefundAgainWhileItsVoidIsRefused() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);

@@ -12,6 +12,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.ReverseCall;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.batch.CutoffSchedule;
@@ -29,8 +30,8 @@ import dev.lantern.payments.resolution.proto.VoidResult;
 import dev.lantern.payments.shard.ShardState;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -157,9 +158,7 @@ public final class VoidSender {
     public RecoveryCall.Builder createCall() {
       AcquirerCall.Builder call = AcquirerCall.newBuilder().setAcquirer(entry.getAcquirer());
       if (needsInquiry()) {
-        // Only the void of a VOIDED operation can need an inquiry.
-        call.mergeFrom(Inquiries.createInquiry(Objects.requireNonNull(operation)).build());
-        call.getInquireBuilder().setReference(entry.getReference());
+        call = Inquiries.createInquiry(entry.getAcquirer(), entry.getReference(), operation);
       } else {
         call.setReverse(createReversal())
             .setMerchant(operation == null ? 0 : operation.getMerchant())
@@ -180,6 +179,11 @@ public final class VoidSender {
         submitCall(0);
         return;
       }
+      if (isVerifying && !isByReference() && result.getStatus() == Status.APPROVED) {
+        handleListedApprovals(result);
+        return;
+      }
+
       switch (result.getStatus()) {
         case APPROVED -> {
           // The shard queues a void by id for each approval, before this entry leaves the queue.
@@ -202,13 +206,41 @@ public final class VoidSender {
           if (isByReference()) {
             handleUnprovenVoid(false);
           } else {
-            handleFailure(true);
+            repeatVoid();
           }
         }
         case REJECTED -> handleFailure(true);
         case NOT_SENT, RATE_LIMITED, NOT_PROCESSED, TOO_EARLY -> submitRetry();
         default -> handleFailure(false);
       }
+    }
+
+    /** The void by id has had its effect only if the inquiry no longer lists that id. */
+    private void handleListedApprovals(AcquirerResult result) {
+      long transactionId = entry.getTransactionId();
+      List<AcquirerTransaction> lines =
+          result.getTransactionsList().stream()
+              .filter(line -> line.getTransactionId() == transactionId)
+              .toList();
+
+      if (lines.stream().anyMatch(AcquirerTransaction::getIsSettled)) {
+        proposeResult(VoidResult.Status.ALREADY_SETTLED);
+      } else if (!lines.isEmpty()
+          || result.getTransactionId() == transactionId
+          || (result.getTransactionId() == 0 && result.getTransactionsCount() == 0)) {
+        repeatVoid();
+      } else {
+        // A host may list only one approval, so the void of that one asks again before a resend.
+        if (operation != null && hasVoidedAttempt(operation)) {
+          context.leader().proposeResult(entry.getReference(), result, () -> {});
+        }
+        proposeResult(VoidResult.Status.COMPLETED);
+      }
+    }
+
+    private void repeatVoid() {
+      isVerifying = false;
+      handleFailure(true);
     }
 
     /**
@@ -294,10 +326,10 @@ public final class VoidSender {
     /** Only an inquiry tells whether the refund was paid, and under which transaction id. */
     private boolean needsVerification(Status status) {
       // At a terminal-capture acquirer, only a lost history can have settled the refund.
-      return isByReference()
-          && entry.getKind() == TransactionKind.TRANSACTION_KIND_REFUND
+      return entry.getKind() == TransactionKind.TRANSACTION_KIND_REFUND
           && !isVerifying
-          && (status == Status.ALREADY_SETTLED || (status == Status.ACCEPTED && isRefundAtHost()));
+          && ((status == Status.ALREADY_SETTLED && isByReference())
+              || (status == Status.ACCEPTED && isRefundAtHost()));
     }
 
     private ReverseCall.Builder createReversal() {

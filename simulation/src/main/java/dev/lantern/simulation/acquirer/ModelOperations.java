@@ -19,18 +19,22 @@ import java.util.random.RandomGenerator;
 /** The authorizations, captures, refunds and inquiries of a {@link ModelAcquirer}. */
 final class ModelOperations {
   private static final int DECLINE_INTERVAL = 8;
+  private static final long LIMIT_PERIOD_MS = 100;
 
   final Set<Long> uncapturableIds = new HashSet<>();
   final Set<Long> refusedChargeIds = new HashSet<>();
   Optional<Status> repeatedCaptureStatus = Optional.empty();
   Optional<Status> captureCopyStatus = Optional.empty();
   boolean approvesAuthorizations;
+  int maxCapturesPerPeriod = Integer.MAX_VALUE;
 
   private final AcquirerProfile profile;
   private final RandomGenerator random;
   private final List<ModelTransaction> transactions;
   private final ModelReversals reversals;
   private final Set<Long> declinedCaptureReferences = new HashSet<>();
+  private long limitPeriodIndex;
+  private int periodCaptureCount;
 
   ModelOperations(
       AcquirerProfile profile,
@@ -56,6 +60,14 @@ final class ModelOperations {
   }
 
   AcquirerResult.Builder handleCapture(CaptureCall call, long nowMs) {
+    if (nowMs / LIMIT_PERIOD_MS != limitPeriodIndex) {
+      limitPeriodIndex = nowMs / LIMIT_PERIOD_MS;
+      periodCaptureCount = 0;
+    }
+    if (++periodCaptureCount > maxCapturesPerPeriod) {
+      return createResult(Status.RATE_LIMITED);
+    }
+
     AcquirerResult.Builder result = executeCapture(call, nowMs);
     return captureCopyStatus.map(ModelAcquirer::createResult).orElse(result);
   }

@@ -12,6 +12,7 @@ final class ModelReversals {
   final Set<Long> blockedReferences = new HashSet<>();
   final Set<Long> irreversibleIds = new HashSet<>();
   boolean hidesReversalResult;
+  boolean hidesResultById;
   private final AcquirerProfile profile;
   private final List<ModelTransaction> transactions;
 
@@ -28,7 +29,8 @@ final class ModelReversals {
       return getTransaction(call.getTransactionId()).releaseRemainder(call.getRemainingAmount());
     }
     if (call.getTransactionId() != 0) {
-      return reverseTransactions(List.of(getTransaction(call.getTransactionId())));
+      Status status = reverseTransactions(List.of(getTransaction(call.getTransactionId())));
+      return hidesResultById ? Status.ACCEPTED : status;
     }
     if (profile.recovery().reversalKey() == AcquirerProfile.ReversalKey.TRANSACTION_ID) {
       return Status.REJECTED;
