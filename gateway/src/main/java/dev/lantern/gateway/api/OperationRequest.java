@@ -146,6 +146,10 @@ record OperationRequest(
       case ACQUIRER_RETIRED ->
           createError(
               "charge_not_refundable", "The acquirer of this payment is no longer connected.");
+      case CHARGE_UNCOLLECTED ->
+          createError(
+              "charge_not_refundable",
+              "The refund exceeds the amount that the acquirer has collected for this payment.");
       case LEDGER_FULL ->
           createError("amount_too_large", "The ledger holds its maximum total in this currency.");
       case TOO_MANY_REVISIONS ->

@@ -81,11 +81,15 @@ final class DifferenceSearch {
   }
 
   /**
-   * Raises MISSING_FROM_REPORT for the lines with {@code transactionIds}, and resubmits none. It
-   * reads no report.
+   * Raises MISSING_FROM_REPORT for the lines with {@code transactionIds} and for every charge of
+   * {@code differingShards}, and resubmits none. It reads no report.
    */
   static void reportMissingLines(
-      AcquirerSession session, long batchId, Set<Long> transactionIds, Runnable onEnd) {
+      AcquirerSession session,
+      long batchId,
+      Set<Long> transactionIds,
+      Set<Integer> differingShards,
+      Runnable onEnd) {
     DifferenceSearch search =
         new DifferenceSearch(
             session,
@@ -96,8 +100,11 @@ final class DifferenceSearch {
             true,
             () -> {});
     search.scanLedger(
-        transactionIds.isEmpty() ? Set.of() : new TreeSet<>(search.shards.getShards()),
-        line -> transactionIds.contains(line.getTransactionId()),
+        new TreeSet<>(transactionIds.isEmpty() ? differingShards : search.shards.getShards()),
+        line ->
+            transactionIds.contains(line.getTransactionId())
+                || (!Transactions.isRefund(line)
+                    && differingShards.contains(search.shards.getShard(line))),
         onEnd);
   }
 

@@ -2,6 +2,7 @@ package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.batch.BatchProgress;
+import dev.lantern.payments.batch.CutoffSchedule;
 import dev.lantern.payments.batch.RunningTotals;
 import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.resolution.AcquirerSession;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +41,10 @@ final class FinalMatch {
   private RunningTotals reportedTotals = new RunningTotals();
   private boolean isReportConfirmed;
 
-  /** A lower bound of the differences, for a report that is abandoned after a read. */
-  private int differingShardCount;
+  /** The shards whose digests differed in the last read, or null before the first has ended. */
+  private @Nullable Set<Integer> lastDifferingShards;
+
+  private boolean isReportAbandoned;
 
   /** {@code onEnd} runs when the batch has settled at every shard. */
   FinalMatch(
@@ -87,7 +91,7 @@ final class FinalMatch {
   }
 
   private void verifyRead(BatchProgress progress, Set<Integer> differingShards) {
-    differingShardCount = differingShards.size();
+    lastDifferingShards = differingShards;
     verifier.verifyRead(
         RunningTotals.countTransactions(reportedTotals.toList()),
         isConfirmed -> {
@@ -97,8 +101,26 @@ final class FinalMatch {
         this::start);
   }
 
-  /** The lines that the close left out have not settled, whatever the report would have shown. */
+  /** A terminal-capture close with the acquirer's totals lacks lines that only the report names. */
   private void abandonReport() {
+    isReportAbandoned = true;
+    if (lastDifferingShards != null) {
+      withholdLines(lastDifferingShards);
+    } else if (new CutoffSchedule(session.getProfile()).isHostCapture()) {
+      withholdLines(Set.of());
+    } else {
+      shards.readBatchException(
+          ExceptionKind.TOTALS_MISMATCH,
+          batchId,
+          mismatch -> withholdLines(mismatch.hasKey() ? Set.copyOf(shards.getShards()) : Set.of()));
+    }
+  }
+
+  /**
+   * The lines that the close left out have not settled, and no charge of {@code differingShards} is
+   * known to have. Each shard's leader adds the sales whose captures are unconfirmed.
+   */
+  private void withholdLines(Set<Integer> differingShards) {
     shards.readStatus(
         Transactions.HOME_SHARD,
         status -> {
@@ -112,7 +134,8 @@ final class FinalMatch {
               session,
               batchId,
               omittedIds,
-              () -> finishAfterRemedies(Math.max(differingShardCount, omittedIds.size())));
+              differingShards,
+              () -> finishAfterRemedies(Math.max(differingShards.size(), omittedIds.size())));
         });
   }
 
@@ -189,6 +212,7 @@ final class FinalMatch {
             .addAllReportedTotals(reportedTotals.toList())
             .setDifferenceCount(differenceCount)
             .setIsRecovered(progress.isRecovered())
+            .setIsReportMatched(!isReportAbandoned && session.hasFormat5())
             .setSettledAtMs(clock.getNowMs());
     feesByCurrency.forEach((currency, amount) ->
         summary.addFees(CurrencyAmount.newBuilder().setCurrency(currency).setAmount(amount)));

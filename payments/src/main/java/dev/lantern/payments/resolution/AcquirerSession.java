@@ -50,6 +50,10 @@ public final class AcquirerSession {
     return epoch;
   }
 
+  public boolean hasFormat5() {
+    return ports.shardClient().hasFormat5();
+  }
+
   public int getShardCount() {
     return ports.topology().getPaymentShardCount();
   }

@@ -43,15 +43,10 @@ public final class CaptureQueue {
     return entriesByAcquirer.getOrDefault(acquirer, Map.of()).get(saleReference);
   }
 
-  /**
-   * Returns whether {@code request} is a refund that its host would decline as uncaptured. A
-   * refused capture may never end, so the host decides the refunds of its sale.
-   */
+  /** Returns whether {@code request} is a refund of a sale whose capture is unconfirmed. */
   public boolean blocksRefund(Operation request) {
     return request.getKind() == OperationKind.REFUND
-        && findEntry(request.getAcquirer(), request.getPaymentReference())
-            instanceof CaptureEntry entry
-        && !entry.getIsRefused();
+        && findEntry(request.getAcquirer(), request.getPaymentReference()) != null;
   }
 
   /** Queues the capture of the approved {@code sale}, unless it is queued or needs none. */

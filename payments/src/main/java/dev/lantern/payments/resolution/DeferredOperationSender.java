@@ -124,7 +124,7 @@ public final class DeferredOperationSender {
         return;
       }
       // Each refusal pauses the sender, so an operation that this leader holds back stays here.
-      if ((wasHandedOut && isHeldBack()) || isBlocked.test(parent)) {
+      if (isBlocked.test(parent) || (wasHandedOut && isHeldBack())) {
         scheduleCall(RETRY_DELAY_NANOS);
       } else {
         context

@@ -16,6 +16,7 @@ import dev.lantern.payments.settlement.proto.RecordDifferences;
 import dev.lantern.payments.settlement.proto.RefundAttempt;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.tables.ChargeEvidence;
 import dev.lantern.payments.settlement.tables.ExceptionTable;
 import dev.lantern.payments.settlement.tables.LostReferences;
 import dev.lantern.payments.settlement.tables.SaleCaptures;
@@ -58,6 +59,9 @@ record AutomaticRemedies(SettlementTables tables, ExceptionTable exceptions) {
         Remedy remedy = startRemedy(exception, batches, command.getRefundLimit(), mayResubmit);
         boolean isClosed = FINAL_REMEDIES.contains(remedy);
         exceptions.raiseException(exception.toBuilder().setRemedy(remedy).setIsClosed(isClosed));
+        if (remedy == Remedy.SETTLED_IN_OTHER_BATCH) {
+          compareSettledAmount(exception.getKey());
+        }
         if (existing != null && remedy == Remedy.RESUBMITTED) {
           // The sale has missed two batches. A leader's count of failed calls ends with its term.
           new SaleCaptures(tables)
@@ -108,6 +112,15 @@ record AutomaticRemedies(SettlementTables tables, ExceptionTable exceptions) {
         exceptions.putException(exception.toBuilder().setRemedy(Remedy.REFUND_WITHHELD));
       }
     } while (!page.getNextCursor().isEmpty());
+  }
+
+  /** A verdict ignores the amount of a capture, so one in another batch is compared here. */
+  private void compareSettledAmount(ExceptionKey key) {
+    if (tables.getShardState().hasFormat5()
+        && new ChargeEvidence(tables, key.getAcquirer()).describeAmountMismatch(key.getSubject())
+            instanceof SettlementException mismatch) {
+      exceptions.raiseException(mismatch.toBuilder());
+    }
   }
 
   private boolean isCaptureQueued(SettlementException exception) {

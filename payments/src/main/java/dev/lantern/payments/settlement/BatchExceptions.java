@@ -7,18 +7,24 @@ import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.tables.ChargeEvidence;
 import dev.lantern.payments.settlement.tables.ExceptionTable;
 import dev.lantern.payments.settlement.tables.ShardBatches;
 import dev.lantern.payments.shard.ShardState;
 
 /** Keeps the exceptions about a whole batch open for as long as that batch is stuck (S6). */
 record BatchExceptions(ShardState shard, ExceptionTable exceptions) {
-  /** The search of a gap can resume, so the status of one batch can be missing more than once. */
+  /**
+   * The search of a gap can resume, so the status of one batch can be missing more than once. So
+   * can a resubmitted line.
+   */
   void recordException(SettlementException exception) {
     SettlementException existing = exceptions.findException(exception.getKey());
-    if (exception.getKey().getKind() == ExceptionKind.STATUS_MISSING
-        && existing != null
-        && existing.getRemedy() == Remedy.RESOLVED) {
+    if (existing != null
+        && ((exception.getKey().getKind() == ExceptionKind.STATUS_MISSING
+                && existing.getRemedy() == Remedy.RESOLVED)
+            || (shard.hasFormat5()
+                && ChargeEvidence.wasResubmittedBefore(existing, exception.getBatchId())))) {
       exceptions.raiseException(exception.toBuilder());
     } else {
       exceptions.recordException(exception);

@@ -218,7 +218,12 @@ final class OperatorRemedies {
             || tables.getVoids().hasUnconfirmedVoid(refund)) {
           return "an attempt may still be paid: repeat when its void is confirmed";
         }
-        shard.failRefund(refund);
+        // A refund that waits for its charge has no voided attempt.
+        if (shard.hasFormat5() && refund.getDeferral().getVoidedCount() == 0) {
+          shard.declineRefund(refund);
+        } else {
+          shard.failRefund(refund);
+        }
       }
     } else if (key.getKind() == ExceptionKind.CAPTURE_UNRESOLVED
         && !shard.decideCapture(key.getSubject(), isApproved)) {

@@ -45,6 +45,7 @@ import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.StartInquiryRound;
+import dev.lantern.payments.settlement.tables.ChargeEvidence;
 import dev.lantern.payments.settlement.tables.ExceptionActions;
 import dev.lantern.payments.settlement.tables.SettlementTables;
 import dev.lantern.payments.settlement.tables.WithheldVoids;
@@ -72,6 +73,7 @@ final class SettlementService implements SettlementLeader {
   private final Resolver resolver;
   private final VoidSender voidSender;
   private final CaptureService captures;
+  private final UncollectedCharges uncollectedCharges;
   private final Scheduler scheduler;
   private final DeferredOperationSender deferredSender;
   private final DecisionService decisions;
@@ -99,6 +101,7 @@ final class SettlementService implements SettlementLeader {
     this.resolver = new Resolver(context, new SuspendedCaptures(tables)::isSuspended);
     this.voidSender = new VoidSender(context, tables.getShardState(), tables.getVoids());
     this.captures = new CaptureService(context, tables);
+    this.uncollectedCharges = new UncollectedCharges(context, tables);
     this.scheduler = scheduler;
     this.hostClocks = new HostClocks(scheduler, tables.getShardState().getJournalTimeMs());
     this.decisions = new DecisionService(scheduler, tables, operatorRemedies, leader);
@@ -110,7 +113,7 @@ final class SettlementService implements SettlementLeader {
             tables.getShardState().getDeferredOperations(),
             refund ->
                 tables.getVoids().hasUnconfirmedVoid(refund)
-                    || tables.getCaptures().blocksRefund(refund),
+                    || uncollectedCharges.holdRefund(refund),
             this::isAccepting);
 
     SettlementReads reads = new SettlementReads(tables, leader);
@@ -142,7 +145,7 @@ final class SettlementService implements SettlementLeader {
     if (!profiles.isConfigured(acquirer)
         || (tables.getShardState().hasFormat4()
             && new SearchProgress(tables).mayBatchBeClosed(acquirer))
-        || tables.getCaptures().blocksRefund(request)
+        || new ChargeEvidence(tables, acquirer).blocksRefund(request)
         || new PreGapRefunds(tables).mustWait(request)
         || new SuspendedCaptures(tables).isSuspended(request)) {
       return false;
@@ -262,6 +265,7 @@ final class SettlementService implements SettlementLeader {
     resolver.stop();
     voidSender.stop();
     captures.stop();
+    uncollectedCharges.stop();
     deferredSender.stop();
     decisions.stop();
     duplicateInquiries.stop();
@@ -378,6 +382,9 @@ final class SettlementService implements SettlementLeader {
     String acquirer = command.getBatch().getAcquirer();
     if (command.getBatch().hasDrain() && !profiles.isHostCapture(acquirer)) {
       decisions.runAfterDueAdoptions(acquirer, () -> proposeCommand(command, responder));
+    } else if (command.getBatch().hasSettle()) {
+      uncollectedCharges.prepareSettlement(
+          command.getBatch(), () -> proposeCommand(command, responder));
     } else {
       proposeCommand(command, responder);
     }

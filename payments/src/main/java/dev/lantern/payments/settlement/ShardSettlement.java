@@ -31,6 +31,7 @@ import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.SettlementImage;
+import dev.lantern.payments.settlement.tables.ChargeEvidence;
 import dev.lantern.payments.settlement.tables.LostReferences;
 import dev.lantern.payments.settlement.tables.SaleCaptures;
 import dev.lantern.payments.settlement.tables.SettlementTables;
@@ -207,6 +208,11 @@ public final class ShardSettlement implements SettlementState {
                     acquirer, ExceptionKind.MISSING_FROM_REPORT, line.getTransactionId()));
     return exception != null
         && (!exception.getIsClosed() || tables.getBatches(acquirer).isResubmissionPending(line));
+  }
+
+  @Override
+  public long findRefundLimit(Operation refund) {
+    return new ChargeEvidence(tables, refund.getAcquirer()).findRefundLimit(refund);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.SettingsRules;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochPhase;
@@ -69,6 +70,12 @@ final class IntentAdmission {
     OperationKind kind = admitted.getKind();
     if (kind == OperationKind.REFUND && isRetired(admitted)) {
       return new Admission.Rejected(Rejection.ACQUIRER_RETIRED);
+    }
+    if (kind == OperationKind.REFUND
+        && !Attempts.hasParent(admitted)
+        && ClusterFormat.hasFormat5(leadership.getClusterView())
+        && state.getTransitions().findRefundableAmount(admitted) < admitted.getAmount()) {
+      return new Admission.Rejected(Rejection.CHARGE_UNCOLLECTED);
     }
     boolean isNewCharge =
         Operations.isPayment(kind)

@@ -14,6 +14,7 @@ import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.PaymentState;
 import dev.lantern.payments.proto.ResultCommand;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
 import java.util.HashMap;
@@ -71,15 +72,32 @@ final class OperationTransitions {
     if (intent.hasRevision()) {
       operations.indexKey(command.getRevisionSlot(), intent.getReference());
     }
-    // A further attempt proves that no earlier one was paid (P8).
     if (intent.getKind() == OperationKind.REFUND
-        && Attempts.hasParent(intent)
-        && new DisputeTransitions(state)
-            .isExcessRefund(operations.getOperation(intent.getParentReference()))) {
+        && !intent.hasDeferral()
+        && isExcessRefund(intent)) {
       Decision decision = Decision.newBuilder().setSource(DecisionSource.RESOLUTION).build();
       return state.getAttemptOutcomes().applyOutcome(intent, Outcome.DECLINED, decision, false);
     }
     return intent;
+  }
+
+  /** A further attempt proves that no earlier one was paid (P8). */
+  private boolean isExcessRefund(Operation intent) {
+    return (state.hasFormat5() && findRefundableAmount(intent) < 0)
+        || (Attempts.hasParent(intent)
+            && new DisputeTransitions(state)
+                .isExcessRefund(operations.getOperation(intent.getParentReference())));
+  }
+
+  /**
+   * Returns the refund limit of the charge of {@code refund}, less approved and pending refunds.
+   */
+  long findRefundableAmount(Operation refund) {
+    PaymentState payment =
+        lifecycle.getState(operations.getOperation(refund.getPaymentReference()));
+    return state.getSettlement().findRefundLimit(refund)
+        - payment.getRefundedAmount()
+        - payment.getRefundingAmount();
   }
 
   Operation createIntent(Operation.Builder request, long keySlot) {

@@ -116,6 +116,11 @@ public interface SettlementState {
     return false;
   }
 
+  /** Returns the total that the refunds of the charge of {@code refund} may reach (S9). */
+  default long findRefundLimit(Operation refund) {
+    return Long.MAX_VALUE;
+  }
+
   /** Withholds the funds of the charges that reports have lacked before format 4. */
   default void withholdEarlierFunds() {}
 

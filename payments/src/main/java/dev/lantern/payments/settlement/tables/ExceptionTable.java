@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's durable record of differences between the ledger and the acquirers. */
@@ -97,6 +98,18 @@ public final class ExceptionTable {
   }
 
   public ExceptionPage readPage(ListExceptions request) {
+    return scanPage(request, this::addRefundReference);
+  }
+
+  /** Returns the open and closed exceptions from {@code cursor} on. It reads no record. */
+  public ExceptionPage readStoredPage(ByteString cursor) {
+    return scanPage(
+        ListExceptions.newBuilder().setCursor(cursor).setWithClosed(true).build(),
+        UnaryOperator.identity());
+  }
+
+  private ExceptionPage scanPage(
+      ListExceptions request, UnaryOperator<SettlementException> mapper) {
     ExceptionPage.Builder page = ExceptionPage.newBuilder();
     ByteString cursor = request.getCursor();
     int[] scanCount = {0};
@@ -113,7 +126,7 @@ public final class ExceptionTable {
               }
               SettlementException exception = parseException(value);
               if (request.getWithClosed() || !exception.getIsClosed()) {
-                page.addExceptions(addRefundReference(exception));
+                page.addExceptions(mapper.apply(exception));
               }
               return true;
             });

@@ -124,6 +124,26 @@ public final class ShardBatches {
     return isOldest ? state.getBatchId() : state.getBatchId() + 1;
   }
 
+  /** Returns the latest batch, settled or not, that lists the approved {@code sale}. */
+  long findLatestBatchId(AcquirerTransaction sale) {
+    long sequence = References.getSequence(sale.getReference());
+    long firstUnsettledId = getBatchId(sale.getReference());
+    long batchId = getOpenBatchId();
+
+    while (batchId > 1
+        && !pages.hasAddedLine(batchId, sale)
+        && (batchId > firstUnsettledId || sequence < getFirstSequence(batchId))) {
+      batchId--;
+    }
+    return batchId;
+  }
+
+  private long getFirstSequence(long batchId) {
+    return batchId < state.getBatchId()
+        ? getSettledBatch(batchId).getFirstSequence()
+        : state.getFirstSequence();
+  }
+
   public void recordApproval(Operation operation) {
     addToDigest(operation.getBatchId(), Transactions.toTransaction(operation));
   }
