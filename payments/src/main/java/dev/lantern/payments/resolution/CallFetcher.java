@@ -60,6 +60,10 @@ final class CallFetcher {
     return !buffer.isEmpty();
   }
 
+  int getBufferedCount() {
+    return buffer.size();
+  }
+
   FetchedCall removeCall() {
     return buffer.remove();
   }

@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * capture has one reference, which follows from its sale, so any leader may repeat it (P8).
  */
 public final class CaptureSender {
-  /** The rate of one acquirer's captures in the whole cluster. */
-  public static final int CAPTURES_PER_SECOND = 2_000;
+  /** The highest rate of one host's captures in the whole cluster, which one gateway loop sends. */
+  static final int CAPTURES_PER_SECOND = 12_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(CaptureSender.class);
 

@@ -40,6 +40,9 @@ public final class RateLimitedSender {
   /** A window lets the sender reach its rate at a latency of up to this. */
   private static final int WINDOW_SECONDS = 2;
 
+  /** The window of sale captures must reach thousands of calls before their queue is full. */
+  private static final int CAPTURE_GROWTH_FACTOR = 8;
+
   /** How far the sender may catch up after a late timer. It bounds the size of a burst. */
   private static final long MAX_CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -55,7 +58,8 @@ public final class RateLimitedSender {
   private final AcquirerSession session;
   private final CallFetcher fetcher;
   private final @Nullable SendWindow window;
-  private final int callsPerSecond;
+  private final SendRate rate;
+  private final boolean isRateAdaptive;
   private final int bufferSize;
   private long nextSendNanos;
   private boolean isTimerSet;
@@ -68,9 +72,12 @@ public final class RateLimitedSender {
     this.fetcher = new CallFetcher(session, limitId, fetchSize, this::sendDueCalls);
     this.window =
         limit == Limit.OPERATIONS || limit == Limit.SALE_CAPTURES
-            ? new SendWindow(WINDOW_SECONDS * callsPerSecond)
+            ? new SendWindow(
+                WINDOW_SECONDS * callsPerSecond,
+                limit == Limit.SALE_CAPTURES ? CAPTURE_GROWTH_FACTOR : 2)
             : null;
-    this.callsPerSecond = callsPerSecond;
+    this.rate = new SendRate(callsPerSecond);
+    this.isRateAdaptive = limit == Limit.SALE_CAPTURES;
     this.bufferSize = BUFFERED_FETCH_COUNT * fetchSize;
     this.nextSendNanos = session.getNowNanos();
   }
@@ -103,10 +110,12 @@ public final class RateLimitedSender {
   }
 
   private void sendDueCalls() {
+    returnExcessCalls();
     long nowNanos = session.getNowNanos();
     // No contract limits operations, so they need no room.
     long intervalNanos =
-        computeIntervalNanos(callsPerSecond, window == null ? session.getRoundTripNanos() : 0);
+        computeIntervalNanos(
+            rate.getCallsPerSecond(), window == null ? session.getRoundTripNanos() : 0);
     postponeSending(nowNanos - MAX_CATCH_UP_NANOS);
     while (fetcher.hasCalls() && nowNanos - nextSendNanos >= 0) {
       nextSendNanos += intervalNanos;
@@ -162,7 +171,13 @@ public final class RateLimitedSender {
 
   private void reportResult(FetchedCall fetched, AcquirerResult result) {
     Status status = result.getStatus();
-    if (window != null) {
+    if (isRateAdaptive) {
+      rate.recordResult(status, session.getNowNanos());
+    }
+    if (window != null && isRateAdaptive && status == Status.RATE_LIMITED) {
+      window.releaseSlot();
+      session.schedule(0, this::sendDueCalls);
+    } else if (window != null) {
       long pauseNanos = CallResults.isPostponed(status) ? PROBE_PERIOD_NANOS : 0;
       // The slot stays occupied during the pause, and so no fetched call waits in the buffer.
       window.recordResult(status);
@@ -175,6 +190,18 @@ public final class RateLimitedSender {
     } else if (status == Status.RATE_LIMITED) {
       postponeSending(session.getNowNanos() + RATE_LIMITED_PAUSE_NANOS);
     }
+    sendReport(fetched, result);
+  }
+
+  /** A lower rate would keep these calls in the buffer until their leaders ignore the results. */
+  private void returnExcessCalls() {
+    while (isRateAdaptive && fetcher.getBufferedCount() > rate.getCallsPerSecond()) {
+      sendReport(
+          fetcher.removeCall(), AcquirerResult.newBuilder().setStatus(Status.NOT_SENT).build());
+    }
+  }
+
+  private void sendReport(FetchedCall fetched, AcquirerResult result) {
     // The leader repeats a call whose report is lost.
     session.callShardOnce(
         fetched.shard(),

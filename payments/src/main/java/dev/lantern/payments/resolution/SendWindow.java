@@ -13,11 +13,13 @@ final class SendWindow {
   private static final int MIN_SIZE_AFTER_UNKNOWN = 16;
 
   private final int maxSize;
+  private final int growthFactor;
   private int size = MIN_SIZE_AFTER_UNKNOWN;
   private int inFlightCount;
 
-  SendWindow(int maxSize) {
+  SendWindow(int maxSize, int growthFactor) {
     this.maxSize = maxSize;
+    this.growthFactor = growthFactor;
   }
 
   int getFreeCount() {
@@ -32,14 +34,14 @@ final class SendWindow {
     inFlightCount--;
   }
 
-  /** Doubles the window in each round trip in which every call gets a response. */
+  /** Multiplies the window by {@code growthFactor} in each round trip without a failed call. */
   void recordResult(Status status) {
     if (CallResults.isPostponed(status)) {
       size = 1;
     } else if (status == Status.UNKNOWN) {
       size = Math.max(MIN_SIZE_AFTER_UNKNOWN, size - 2);
     } else {
-      size = Math.min(maxSize, size + 1);
+      size = Math.min(maxSize, size + growthFactor - 1);
     }
   }
 }

@@ -9,15 +9,14 @@ import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.tables.SaleCaptures;
 import dev.lantern.payments.settlement.tables.SettlementTables;
 import dev.lantern.replication.cluster.ClusterFormat;
-import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.shard.Leadership;
 
 /**
  * Runs the {@link CaptureSender}, and decides how sales and their refunds are sent, for one term.
  */
 final class CaptureService {
-  /** Bounds the queue, and the time for which a close waits for it. */
-  private static final int MAX_BACKLOG_SECONDS = 60;
+  /** For one host in the whole cluster. It bounds the images, and the wait of a close. */
+  private static final int MAX_QUEUED_COUNT = 120_000;
 
   private final SettlementTables tables;
   private final Leadership leadership;
@@ -30,16 +29,22 @@ final class CaptureService {
         new CaptureSender(context, tables.getCaptures(), new SaleCaptures(tables)::isPostponed);
   }
 
-  /** While the queue is full, a sale is sent as one message, so that no checkout fails. */
   boolean capturesSeparately(Operation request) {
-    String acquirer = request.getAcquirer();
-    ClusterView view = leadership.getClusterView();
-    long paymentShardCount = view.getShardsCount() - 1L;
     return request.getKind() == OperationKind.SALE
-        && tables.getProfiles().getProfile(acquirer).settlement().capturesSalesSeparately()
-        && ClusterFormat.hasFormat4(view)
-        && tables.getCaptures().getEntries(acquirer).size() * paymentShardCount
-            < MAX_BACKLOG_SECONDS * CaptureSender.CAPTURES_PER_SECOND;
+        && tables
+            .getProfiles()
+            .getProfile(request.getAcquirer())
+            .settlement()
+            .capturesSalesSeparately()
+        && ClusterFormat.hasFormat4(leadership.getClusterView());
+  }
+
+  /** Returns whether {@code request} is a sale whose capture would not fit in the queue. */
+  boolean exceedsQueueLimit(Operation request) {
+    long paymentShardCount = leadership.getClusterView().getShardsCount() - 1L;
+    return capturesSeparately(request)
+        && tables.getCaptures().getEntries(request.getAcquirer()).size() * paymentShardCount
+            >= MAX_QUEUED_COUNT;
   }
 
   /** See {@link dev.lantern.payments.shard.SettlementLeader#awaitsCapture}. */

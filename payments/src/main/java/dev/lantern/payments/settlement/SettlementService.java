@@ -146,6 +146,7 @@ final class SettlementService implements SettlementLeader {
         || (tables.getShardState().hasFormat4()
             && new SearchProgress(tables).mayBatchBeClosed(acquirer))
         || new ChargeEvidence(tables, acquirer).blocksRefund(request)
+        || captures.exceedsQueueLimit(request)
         || new PreGapRefunds(tables).mustWait(request)
         || new SuspendedCaptures(tables).isSuspended(request)) {
       return false;
