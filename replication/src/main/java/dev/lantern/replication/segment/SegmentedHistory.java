@@ -62,6 +62,11 @@ public final class SegmentedHistory implements History {
   }
 
   @Override
+  public boolean hasDiverged() {
+    return storage.hasDiverged();
+  }
+
+  @Override
   public long getBuiltEnd() {
     return storage.getBuiltEnd();
   }

@@ -54,6 +54,7 @@ public final class SegmentedStorage extends ForwardingShardStorage {
 
   private long lastBuildEnd;
   private boolean isBuilding;
+  private boolean hasDiverged;
 
   /** Scans and reconciliation read neighbouring records, so the last block is kept. */
   private byte[] @Nullable [] lastBlock = new byte[0][];
@@ -247,6 +248,11 @@ public final class SegmentedStorage extends ForwardingShardStorage {
     return inventory.listSegments(afterSequence, maxCount);
   }
 
+  /** Returns whether this state's records of a committed segment do not have its digest. */
+  boolean hasDiverged() {
+    return hasDiverged;
+  }
+
   public boolean hasUnbuiltSegments() {
     return !unbuiltSegments.isEmpty();
   }
@@ -378,6 +384,7 @@ public final class SegmentedStorage extends ForwardingShardStorage {
     String name = SegmentFormat.getFileName(segment);
     if (!result.segment().equals(segment)) {
       LOG.error("This replica's records differ from the leader's, and stay unsealed: {}", name);
+      hasDiverged = true;
       isBuilding = false;
       buildNextSegment();
       return;

@@ -56,6 +56,11 @@ final class Applier {
     return appliedIndex < log.getStart().getIndex();
   }
 
+  /** Returns whether the state has wrong records, so that it must neither lead nor be copied. */
+  boolean hasDiverged() {
+    return findHistory().filter(History::hasDiverged).isPresent();
+  }
+
   boolean isSuspended() {
     return isSuspended;
   }
@@ -69,6 +74,7 @@ final class Applier {
   boolean hasAllHistory() {
     return !isSuspended
         && !needsSnapshot()
+        && !hasDiverged()
         && findHistory().filter(History::hasMissingSegments).isEmpty();
   }
 

@@ -33,11 +33,23 @@ final class FileDownload implements SnapshotFiles.DownloadTarget, SnapshotDownlo
       List<SnapshotFile> files,
       TransferWindow window,
       Consumer<Optional<Map<String, ByteString>>> onEnded) {
+    this(context, source, files, window, /* isRebuild= */ true, onEnded);
+  }
+
+  /** {@code isRebuild} is false for files of which this replica has a copy in cold storage. */
+  FileDownload(
+      ShardContext context,
+      String source,
+      List<SnapshotFile> files,
+      TransferWindow window,
+      boolean isRebuild,
+      Consumer<Optional<Map<String, ByteString>>> onEnded) {
     this.context = context;
     this.source = source;
     this.files = files;
     this.onEnded = onEnded;
-    this.download = new SnapshotDownload(context, files, window, this::sendRequest, this, this);
+    this.download =
+        new SnapshotDownload(context, files, window, this::sendRequest, this, this, isRebuild);
     download.requestRanges();
   }
 

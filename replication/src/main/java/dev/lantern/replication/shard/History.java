@@ -21,6 +21,9 @@ public interface History {
   /** Returns whether this store has no copy of some history. An evicted segment has one. */
   boolean hasMissingSegments();
 
+  /** Returns whether this state's records of a committed segment do not have its digest. */
+  boolean hasDiverged();
+
   /** Returns the sequence number from which the records are only in the hot table. */
   long getBuiltEnd();
 

@@ -115,6 +115,7 @@ final class SegmentFetcher {
             senderNode,
             files,
             applier.isWaitingForSegment() ? TransferWindow.createUnpaced(nowNanos) : window,
+            /* isRebuild= */ history.hasMissingSegments(),
             contents -> storeSegments(senderNode, contents));
   }
 

@@ -132,6 +132,9 @@ final class ShardReplica {
     statements.handleTick(view, isReplaced() || isExcludedLogReplica());
     appointedTicks = isAppointed() && role instanceof Follower ? appointedTicks + 1 : 0;
     history.updateRole(view, role);
+    if (applier != null && applier.hasDiverged()) {
+      resignTerm();
+    }
     history.handleTick();
     fetcher.handleTick();
     role.handleTick();
@@ -182,7 +185,7 @@ final class ShardReplica {
                 || (role instanceof Election election && election.isWaitingForLogReplica()))
         .setHasRebuiltStart(log.hasRebuiltStart())
         .setJournalBytes(log.getByteCount())
-        .setNeedsSnapshot(applier != null && applier.needsSnapshot())
+        .setNeedsSnapshot(applier != null && (applier.needsSnapshot() || applier.hasDiverged()))
         .setHasMissingSegments(applier != null && !applier.hasAllHistory())
         .build();
   }
@@ -247,6 +250,7 @@ final class ShardReplica {
         && configuration.getTerm() != resignedTerm
         && applier != null
         && !applier.needsSnapshot()
+        && !applier.hasDiverged()
         && appointedTicks < INSTALLATION_TIMEOUT_TICKS;
   }
 
@@ -341,7 +345,8 @@ final class ShardReplica {
         || configuration.getTerm() == resignedTerm
         || storeApplier == null
         || storeApplier.isSuspended()
-        || storeApplier.needsSnapshot()) {
+        || storeApplier.needsSnapshot()
+        || storeApplier.hasDiverged()) {
       return;
     }
     fetcher.cancelRequest();

@@ -20,6 +20,7 @@ final class SnapshotActivity {
 
   private final Scheduler clock;
   private final AtomicInteger downloadCount = new AtomicInteger();
+  private final AtomicInteger rebuildDownloadCount = new AtomicInteger();
   private final AtomicLong progressCount = new AtomicLong();
   private volatile long endNanos;
 
@@ -33,19 +34,30 @@ final class SnapshotActivity {
     progressCount.incrementAndGet();
   }
 
+  /** A download that is no part of a rebuild advances only {@link #getProgressCount}. */
+  void recordDownloadProgress(boolean isRebuild) {
+    if (isRebuild) {
+      recordProgress();
+    } else {
+      progressCount.incrementAndGet();
+    }
+  }
+
   boolean isActive() {
-    return downloadCount.get() > 0 || clock.getMonotonicNanos() - endNanos < 0;
+    return rebuildDownloadCount.get() > 0 || clock.getMonotonicNanos() - endNanos < 0;
   }
 
   long getProgressCount() {
     return progressCount.get();
   }
 
-  void addDownload() {
+  void addDownload(boolean isRebuild) {
+    rebuildDownloadCount.addAndGet(isRebuild ? 1 : 0);
     downloadCount.incrementAndGet();
   }
 
-  void removeDownload() {
+  void removeDownload(boolean isRebuild) {
+    rebuildDownloadCount.addAndGet(isRebuild ? -1 : 0);
     downloadCount.decrementAndGet();
   }
 

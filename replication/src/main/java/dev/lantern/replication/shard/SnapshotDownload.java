@@ -41,6 +41,7 @@ final class SnapshotDownload {
   }
 
   private final ShardContext context;
+  private final boolean isRebuild;
   private final Consumer<RangeRequest.Builder> sender;
   private final List<SnapshotFile> files;
   private final SnapshotFiles.DownloadTarget target;
@@ -78,18 +79,24 @@ final class SnapshotDownload {
             context.sendSnapshotMessage(
                 source, SnapshotMessage.newBuilder().setRangeRequest(range)),
         target,
-        listener);
+        listener,
+        /* isRebuild= */ true);
     exportId = export.getExportId();
   }
 
-  /** {@code sender} transmits a request, which names its file by index and by name. */
+  /**
+   * {@code sender} transmits a request, which names its file by index and by name. {@code
+   * isRebuild} keeps the store out of the in-sync sets meanwhile.
+   */
   SnapshotDownload(
       ShardContext context,
       List<SnapshotFile> files,
       TransferWindow window,
       Consumer<RangeRequest.Builder> sender,
       SnapshotFiles.DownloadTarget target,
-      Listener listener) {
+      Listener listener,
+      boolean isRebuild) {
+    this.isRebuild = isRebuild;
     this.context = context;
     this.sender = sender;
     this.files = files;
@@ -100,7 +107,7 @@ final class SnapshotDownload {
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       copiedBytes += target.getResumeOffset(fileIndex);
     }
-    context.loop().snapshotActivity().addDownload();
+    context.loop().snapshotActivity().addDownload(isRebuild);
   }
 
   long getCopiedBytes() {
@@ -185,7 +192,7 @@ final class SnapshotDownload {
 
   void close() {
     isClosed = true;
-    context.loop().snapshotActivity().removeDownload();
+    context.loop().snapshotActivity().removeDownload(isRebuild);
   }
 
   private boolean hasUnrequestedRange() {
@@ -225,7 +232,7 @@ final class SnapshotDownload {
     if (isWritten) {
       unwrittenBytes -= request.getByteCount();
       copiedBytes += request.getByteCount();
-      context.loop().snapshotActivity().recordProgress();
+      context.loop().snapshotActivity().recordDownloadProgress(isRebuild);
       requestRanges();
     } else {
       listener.handleFailure(files.get(request.getFileIndex()).getName());

@@ -147,7 +147,7 @@ final class SnapshotServer {
       return;
     }
     lease.closeExport();
-    if (applier.isSuspended() || applier.findBacklog().isPresent()) {
+    if (applier.isSuspended() || applier.hasDiverged() || applier.findBacklog().isPresent()) {
       sendManifest(lease, request);
     } else if (applier.getStateMachine().getCheckpointPosition().getIndex()
         >= request.getMinIndex()) {

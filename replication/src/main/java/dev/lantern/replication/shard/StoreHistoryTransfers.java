@@ -194,7 +194,8 @@ final class StoreHistoryTransfers implements HistoryTransfers {
           StoreProgress.newBuilder()
               .setCheckpointIndex(applier.getStateMachine().getCheckpointPosition().getIndex())
               .setHasBacklog(applier.findBacklog().isPresent())
-              .setHasAllHistory(isListedReplica() && applier.hasAllHistory());
+              .setHasAllHistory(
+                  isListedReplica() && applier.hasAllHistory() && !hasUnreachableSegments());
       context.sendHistoryMessage(
           requesterNode, HistoryMessage.newBuilder().setProgressResponse(progress));
     }
@@ -207,6 +208,13 @@ final class StoreHistoryTransfers implements HistoryTransfers {
             .getShards(context.shard())
             .getReplicasList()
             .contains(context.getSelf().getNode());
+  }
+
+  private boolean hasUnreachableSegments() {
+    return applier
+        .findHistory()
+        .filter(history -> history.getSegmentCopies().countSegments().getUnreachableCount() > 0)
+        .isPresent();
   }
 
   private void closeBacklogFetcher() {

@@ -85,7 +85,8 @@ final class ClusterHealth {
     return replica.hasLast()
         && !replica.hasRebuild()
         && !replica.getNeedsSnapshot()
-        && !replica.getHasMissingSegments();
+        && !replica.getHasMissingSegments()
+        && replica.getSegments().getUnreachableCount() == 0;
   }
 
   /** Returns the condition of {@code node} as a shard leader or as a lease holder. */
