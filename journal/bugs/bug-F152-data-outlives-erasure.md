@@ -5,7 +5,7 @@ and by a model-run review.
 
 | What stayed | Cause | Fix |
 | --- | --- | --- |
-| The number in a payment that saved a stored card | Every approved `saves_card` payment was exempt from the schedule | Its intent sets a mark, so the card horizon erases it |
+| The number in a payment that saved a stored card | Every approved `saves_card` payment was exempt from the schedule | Its intent sets a mark, so the card horizon erases it. A retention now also expires that payment |
 | A card that a browser sent to a SetupIntent | It lacked `is_token` | `StoredCards.createHolder` sets that for every holder |
 | The declined card of a redacted customer | It was never bound | [F153](bug-F153-declined-verification-unbound.md) |
 | A failed capture's metadata | The payment's state forgets that capture | The `PAYMENT_CAPTURE` index |
@@ -24,6 +24,6 @@ A changed rule in `RecordErasure` was rejected on paper: it would have rewritten
 **Tests.** `ErasureTest` has the first, second, fourth and last row, each also with data from format 4. `StoredCardUseTest` has the second and the fifth.
 `InspectionTest` plants the records that each bug leaves, and requires a finding for each.
 
-**Scripts.** All three pass on real processes: no file holds the data, and the check exits with 0.
+**Scripts.** All three pass on real processes: no file holds the data, and the check exits with 0. With the bugs planted again in a build, the data stayed and the check exited with 1 in each.
 
 **Cost.** One table entry for each payment that saves a stored card and for each capture with metadata. One read of the whole history after the upgrade. Format 5.

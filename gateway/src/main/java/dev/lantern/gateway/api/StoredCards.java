@@ -20,6 +20,7 @@ import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.ReadCustomer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
@@ -141,7 +142,24 @@ final class StoredCards {
             throw id.createMissingError();
           }
           return card;
-        });
+        })
+        .thenCompose(card ->
+            card.isFromPayment() && isConfirmed
+                ? applyRedaction(merchant, card)
+                : CompletableFuture.completedFuture(card));
+  }
+
+  /** The redaction of a card leaves the details of the payment that holds it. */
+  private CompletableFuture<StoredCard> applyRedaction(Merchant merchant, StoredCard card) {
+    long reference = card.getReference();
+    return store
+        .readRecords(
+            merchant, ReadCustomer.newBuilder().setReference(reference).setCardReference(reference))
+        .thenApply(records ->
+            records.getIsCardRedacted()
+                ? new StoredCard(
+                    card.holder(), redactMethod(card.method()), card.ownerReference(), card.term())
+                : card);
   }
 
   /** Describes the card whose holder is in {@code found}. */

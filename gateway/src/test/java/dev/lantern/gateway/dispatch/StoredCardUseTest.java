@@ -70,6 +70,7 @@ final class StoredCardUseTest {
   private final List<EraseData> erasures = new ArrayList<>();
   private Outcome paymentOutcome = Outcome.APPROVED;
   private boolean isVaultReachable = true;
+  private long redactedCardReference;
   private int keyCount;
   private long sequence;
 
@@ -105,6 +106,7 @@ final class StoredCardUseTest {
         ReadCustomer.getDefaultInstance(),
         query ->
             CustomerRecords.newBuilder()
+                .setIsCardRedacted(query.getReference() == redactedCardReference)
                 .setObject(
                     changesByObject.getOrDefault(
                         query.getReference(), Operation.getDefaultInstance()))
@@ -112,7 +114,7 @@ final class StoredCardUseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true})
+  @ValueSource(booleans = {false, true})
   void refusesToAttachTheRedactedCardOfAPayment(boolean isPaymentRedacted) {
     String cardId = createPaymentWithCard();
     FindOperationResponse.Builder found = getLatestRecord().toBuilder();
@@ -121,6 +123,8 @@ final class StoredCardUseTest {
           ObjectFields.parseDetails(found.getView().getOperation().getDetails()).toBuilder();
       details.getPaymentMethodBuilder().setIsRedacted(true);
       found.getViewBuilder().getOperationBuilder().setDetails(details.build().toByteString());
+    } else {
+      redactedCardReference = getLatestReference();
     }
     gateway.responsesByReference.put(getLatestReference(), found.build());
 

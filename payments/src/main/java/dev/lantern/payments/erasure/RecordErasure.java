@@ -64,7 +64,7 @@ public final class RecordErasure {
   }
 
   /** Returns whether {@code payment} saves a card that another record holds. */
-  static boolean savesStoredCard(Operation payment) {
+  public static boolean savesStoredCard(Operation payment) {
     return payment.getSavesCard()
         && parseRetainedDetails(payment.getDetails()).getPaymentMethod().getStoredReference() != 0;
   }

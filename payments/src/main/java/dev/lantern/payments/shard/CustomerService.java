@@ -53,6 +53,9 @@ final class CustomerService {
     int merchant = query.getMerchant();
     long reference = query.getReference();
     CustomerRecords.Builder records = CustomerRecords.newBuilder();
+    if (query.getCardReference() == reference && reference != 0) {
+      return records.setIsCardRedacted(customers.isRedactedCard(reference));
+    }
     if (query.getCardReference() != 0
         && customers.findCard(merchant, reference, query.getCardReference())
             instanceof Operation card) {

@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.payments.erasure.RecordErasure;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.Operations;
@@ -227,7 +228,9 @@ final class ExpiryPlanner {
     }
     byte[] uncapturedKey =
         TableKeys.UNCAPTURED.createKey(References.getSequence(operation.getReference()));
-    return (operation.getSavesCard() && operation.getOutcome() == Outcome.APPROVED)
+    return (operation.getSavesCard()
+            && operation.getOutcome() == Outcome.APPROVED
+            && !RecordErasure.savesStoredCard(operation))
         || state.getStorage().findEntry(uncapturedKey) != null
         || state.getLifecycle().getState(operation).getDisputesCount() > 0;
   }

@@ -16,6 +16,7 @@ import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.AuditReport;
 import dev.lantern.payments.proto.CustomerChange;
 import dev.lantern.payments.proto.CustomerChange.Type;
+import dev.lantern.payments.proto.CustomerRecords;
 import dev.lantern.payments.proto.EraseData;
 import dev.lantern.payments.proto.EraseData.Target;
 import dev.lantern.payments.proto.EraseDataResponse;
@@ -23,6 +24,7 @@ import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.ReadCustomer;
 import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.proto.RetainedDetails;
 import java.util.ArrayList;
@@ -239,6 +241,15 @@ class ErasureTest {
       assertThat(cluster.submitOperation(request.build()))
           .isEqualTo(new SubmissionResult.Rejected(Rejection.STALE_CHANGE));
     }
+    ReadCustomer query =
+        ReadCustomer.newBuilder()
+            .setMerchant(MERCHANT)
+            .setReference(card.getReference())
+            .setCardReference(card.getReference())
+            .build();
+    assertThat(
+            cluster.callLeader(1, query, CustomerRecords.getDefaultInstance()).getIsCardRedacted())
+        .isTrue();
     assertThat(hasDescription(card)).isTrue();
   }
 

@@ -39,6 +39,7 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ReadEvents;
 import dev.lantern.payments.proto.Rejection;
+import dev.lantern.payments.proto.RetainedDetails;
 import dev.lantern.payments.proto.StartAudit;
 import dev.lantern.payments.settlement.proto.RecordDisputes;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
@@ -141,6 +142,24 @@ class RetentionTest {
         .hasMessageContaining("retention");
     assertThat(StatementReader.readStatement(shards, MERCHANT, saleMs + 1, saleMs + 2, _ -> {}))
         .containsValue(500L);
+  }
+
+  @Test
+  void keepsAPaymentThatSavesACardOnlyIfItHoldsThatCard() {
+    RetainedDetails.Builder details = RetainedDetails.newBuilder();
+    details.getPaymentMethodBuilder().setStoredReference(References.createReference(2, 1));
+    Operation holder = submit(createSale("holder", 500).toBuilder().setSavesCard(true).build());
+    Operation other =
+        submit(
+            createSale("other", 500).toBuilder()
+                .setSavesCard(true)
+                .setDetails(details.build().toByteString())
+                .build());
+    settleAndCheck();
+
+    advanceToDay(601);
+
+    assertThat(List.of(holder, other)).map(this::exists).containsExactly(true, false);
   }
 
   @Test
