@@ -160,7 +160,11 @@ record AutomaticRemedies(SettlementTables tables, ExceptionTable exceptions) {
             && closeCounterpart(exception, ExceptionKind.MISSING_FROM_REPORT))) {
       return Remedy.SETTLED_IN_OTHER_BATCH;
     }
-    if (isMissing && mayResubmit) {
+    // The record of a line that an earlier batch has already lacked can have expired.
+    if (isMissing
+        && mayResubmit
+        && tables.getShardState().findOperation(exception.getTransaction().getReference())
+            != null) {
       batches.resubmitLine(exception.getTransaction(), exception.getBatchId());
       return Remedy.RESUBMITTED;
     }
