@@ -47,8 +47,10 @@ public final class Schedule {
 
   private final SimulatedWorld world;
   private final SimulatedCluster cluster;
+  private final int previousFormat;
 
   private Schedule(long seed, Consumer<String> trace) {
+    this.previousFormat = RollingUpgrade.selectPreviousFormat(seed);
     this.world = new SimulatedWorld(seed);
     this.cluster = new SimulatedCluster(world, trace, drawShardCount(world.getRandom()));
     if (seed % 4 < 2) {
@@ -83,7 +85,7 @@ public final class Schedule {
   private Result run() {
     ClusterWaiter waiter = new ClusterWaiter(cluster);
     if (world.getRandom().nextInt(UPGRADE_INTERVAL) == 0) {
-      RollingUpgrade upgrade = new RollingUpgrade(cluster);
+      RollingUpgrade upgrade = new RollingUpgrade(cluster, previousFormat);
       world.schedule(world.getRandom().nextLong(FAULT_PHASE_NANOS), upgrade::finishUpgrade);
     }
     FaultInjector faults = new FaultInjector(cluster);
