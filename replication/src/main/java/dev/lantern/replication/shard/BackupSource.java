@@ -1,7 +1,9 @@
 package dev.lantern.replication.shard;
 
 import dev.lantern.replication.journal.ShardLog;
+import dev.lantern.replication.proto.Adoption;
 import dev.lantern.replication.proto.EntryRange;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,14 @@ public final class BackupSource {
   private final ShardContext context;
   private final @Nullable Applier applier;
   private final @Nullable Leader servingLeader;
+  private final List<Adoption> adoptions;
 
-  BackupSource(ShardContext context, @Nullable Applier applier, @Nullable Leader servingLeader) {
+  BackupSource(
+      ShardContext context,
+      @Nullable Applier applier,
+      @Nullable Leader servingLeader,
+      List<Adoption> adoptions) {
+    this.adoptions = adoptions;
     this.servingLeader = servingLeader;
     this.context = context;
     this.applier = applier;
@@ -21,6 +29,11 @@ public final class BackupSource {
   /** Any other replica, such as one that has restarted, knows only a part of what is committed. */
   public boolean isServingLeader() {
     return servingLeader != null;
+  }
+
+  /** Returns the shard's completed adoptions of survivors, each of which can have lost entries. */
+  public List<Adoption> getAdoptions() {
+    return adoptions;
   }
 
   /**

@@ -172,9 +172,7 @@ final class ReplicatedLog {
       return;
     }
     LogPosition last = findLastCommandPosition(log.getStart().getIndex(), 0);
-    // A log can start at an empty entry, which it then cannot recognize.
-    if (LogPositions.isAfter(last, adoption.getEnd())
-        && !adoption.getEmptyEntriesList().contains(last)) {
+    if (LogPositions.isAbandoned(last, adoption)) {
       throw new IllegalStateException(
           ("Shard %d adopted a surviving log that ends at index=%d term=%d, but this node's log ends"
                   + " at index=%d term=%d. "

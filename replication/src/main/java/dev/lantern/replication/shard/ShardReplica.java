@@ -201,7 +201,10 @@ final class ShardReplica {
 
   BackupSource getBackupSource() {
     return new BackupSource(
-        context, applier, role instanceof Leader leader && leader.isServing() ? leader : null);
+        context,
+        applier,
+        role instanceof Leader leader && leader.isServing() ? leader : null,
+        configuration.getAdoptionsList());
   }
 
   void close(boolean deleteData) {

@@ -110,7 +110,14 @@ public final class BackupRoutes {
     BackupSource source = getSource(shard);
     BackupRecord.Builder record =
         BackupRecord.newBuilder().setIsFromLeader(source.isServingLeader());
-    source.readEntries(afterIndex, range -> onRead.accept(record.setEntries(range).build()));
+    source.readEntries(
+        afterIndex,
+        range -> {
+          if (range.getPrevious().getIndex() > afterIndex) {
+            record.addAllAdoptions(source.getAdoptions());
+          }
+          onRead.accept(record.setEntries(range).build());
+        });
   }
 
   private void sendSnapshot(AdminRequest request, OutputStream body) throws IOException {

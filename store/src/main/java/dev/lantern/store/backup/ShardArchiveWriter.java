@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
+import dev.lantern.replication.proto.Adoption;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.SegmentRevision;
+import dev.lantern.replication.shard.LogPositions;
 import dev.lantern.store.proto.BackupRecord;
 import java.io.IOException;
 import java.io.InputStream;
@@ -132,6 +134,7 @@ final class ShardArchiveWriter implements AutoCloseable {
       throws IOException {
     Progress progress = Progress.MORE_ENTRIES;
     for (BackupRecord record; (record = BackupRecord.parseDelimitedFrom(source)) != null; ) {
+      record.getAdoptionsList().forEach(this::requireNoAbandonedEntries);
       long startIndex = record.getEntries().getPrevious().getIndex();
       if (startIndex > Math.max(last.getIndex(), maxStartIndex)) {
         throw new GapException(startIndex);
@@ -283,6 +286,16 @@ final class ShardArchiveWriter implements AutoCloseable {
       }
     }
     knownJournals = journals;
+  }
+
+  /** A new chain would replace the entries, of which the archive can have the only copy. */
+  private void requireNoAbandonedEntries(Adoption adoption) {
+    if (LogPositions.isAbandoned(last, adoption)) {
+      throw new OperationException(
+          ("The cluster adopted a log that ends at index %d, but %s has index %d. "
+                  + LOST_ENTRIES_ADVICE)
+              .formatted(adoption.getEnd().getIndex(), archive.getDirectory(), last.getIndex()));
+    }
   }
 
   private BackupRecord removeArchivedEntries(BackupRecord record) {
