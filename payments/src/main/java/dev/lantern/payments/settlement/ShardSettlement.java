@@ -226,6 +226,11 @@ public final class ShardSettlement implements SettlementState {
   }
 
   @Override
+  public List<Long> listOpenExceptionReferences() {
+    return tables.getExceptions().listOpenReferences();
+  }
+
+  @Override
   public Message captureImage() {
     return tables.captureImage();
   }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
@@ -53,9 +54,11 @@ final class ExpiryPlanner {
     this.endSequence = segment.getEndSequence();
     this.cutoffMs = cutoffMs;
     this.unresolvedReferences =
-        Stream.concat(
+        Stream.of(
                 state.streamUnresolvedReferences().boxed(),
-                state.getLedger().getCuts().listWithheldReferences().stream())
+                state.getLedger().getCuts().listWithheldReferences().stream(),
+                state.getSettlement().listOpenExceptionReferences().stream())
+            .flatMap(Function.identity())
             .collect(Collectors.toSet());
   }
 

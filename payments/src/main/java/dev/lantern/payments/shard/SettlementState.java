@@ -129,6 +129,11 @@ public interface SettlementState {
     return Optional.empty();
   }
 
+  /** Returns the references of the open exceptions' transactions, whose remedies read them. */
+  default List<Long> listOpenExceptionReferences() {
+    return List.of();
+  }
+
   /** Starts the components that run only on the leader. */
   SettlementLeader startLeading(ShardLeader leader);
 }

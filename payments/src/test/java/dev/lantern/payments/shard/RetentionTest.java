@@ -332,6 +332,21 @@ class RetentionTest {
   }
 
   @Test
+  void retainsTheFamilyOfAnOpenException() {
+    Operation sale = submit(createSale("sale", 500));
+    Operation refund = submit(createFollowUp(OperationKind.REFUND, "refund", sale, 100));
+    Operation unrelated = submit(createSale("unrelated", 500));
+    settleAndCheck();
+    cluster.shards.getFirst().getSettlement().openExceptionReferences.add(refund.getReference());
+
+    advanceToDay(601);
+
+    assertThat(List.of(sale, refund, unrelated))
+        .map(this::exists)
+        .containsExactly(true, true, false);
+  }
+
+  @Test
   void waitsForSettlementAndForALedgerCheck() {
     Operation unsettled = submit(createSale("sale", 500));
     sealRecords();

@@ -24,6 +24,7 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   final Set<String> drainingAcquirers = new HashSet<>();
   final List<Long> inDoubtReferences = new ArrayList<>();
   final List<Long> strayTransactionIds = new ArrayList<>();
+  final List<Long> openExceptionReferences = new ArrayList<>();
   final List<Operation> decisions = new ArrayList<>();
   private final ShardState shard;
   private final List<Consumer<ShardState>> actions;
@@ -56,6 +57,11 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   /** Adopts an authorization under {@code reference}. */
   void proposeAdoption(long reference) {
     proposeVoid(-reference);
+  }
+
+  @Override
+  public List<Long> listOpenExceptionReferences() {
+    return openExceptionReferences;
   }
 
   ShardLeader getLeader() {

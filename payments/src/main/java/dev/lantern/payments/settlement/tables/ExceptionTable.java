@@ -273,6 +273,27 @@ public final class ExceptionTable {
     });
   }
 
+  /** Returns the references of the open exceptions' transactions. It reads no record. */
+  public List<Long> listOpenReferences() {
+    List<Long> references = new ArrayList<>();
+    if (openCounts.values().stream().anyMatch(count -> count > 0)) {
+      shard
+          .getStorage()
+          .scanEntries(
+              SettlementKeys.getFirstExceptionKey(),
+              SettlementKeys.getEndExceptionKey(),
+              false,
+              (_, value) -> {
+                SettlementException exception = parseException(value);
+                if (!exception.getIsClosed()) {
+                  references.add(exception.getTransaction().getReference());
+                }
+                return true;
+              });
+    }
+    return references;
+  }
+
   private void visitOpenExceptions(Consumer<SettlementException> visitor) {
     ListExceptions.Builder request = ListExceptions.newBuilder();
     do {
