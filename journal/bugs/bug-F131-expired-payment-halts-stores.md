@@ -20,8 +20,8 @@ cancellation, it did not see the capture, and deleted the payment. Every read of
 
 **Rejected.** Deleting the captures that 0.4.0 retained needs a scan of every retained record at each expiry. They stay in the general table, where no request finds them.
 
-**Tests.** `RetentionTest.expiresAFailedCaptureNoLaterThanItsPayment` and `treatsAFailedCaptureThatAnEarlierReleaseRetainedAsExpired`, `MissingRecordTest`, `ExpiredLineTest`, `RecordErrorMetricsTest`.
+**Tests.** `RetentionTest.expiresAFailedCaptureNoLaterThanItsPayment` and `treatsAFailedCaptureThatAnEarlierReleaseRetainedAsExpired`, `retainsTheFamilyOfAnOpenException`, `MissingRecordTest`, `ExpiredLineTest`, `RecordErrorMetricsTest`.
 
-**Rerun.** The script passes: 404 `resource_missing`, no store halts, and another merchant's sale gets 200.
+**Rerun.** The script passes: 404 `resource_missing`, no store halts, and another merchant's sale gets 200. It also passes if 0.4.0 performs the expiry, and the nodes restart on the fix before the request.
 
 **Cost.** A failed capture can expire before its payment, though never before the retention. No format changes. Speed was not measured: a replay or read of a follow-up adds one comparison.

@@ -17,7 +17,7 @@
 **Rejected.** Reserving the lost ids: the rebuild runs on a witness, which has no card keys. For the unsent void of F130, sending the reversal without a card number: the acquirer can answer that it matches
 no original, and the void would then count as complete.
 
-**Tests.** `ForgottenKeyTest`, `HttpWebhookSenderTest`.
+**Tests.** `ForgottenKeyTest`, `ForgottenCardTest`, `HttpWebhookSenderTest`.
 
 **Rerun.** The script passes: no gateway exits, and 90 of 90 new payments are approved.
 

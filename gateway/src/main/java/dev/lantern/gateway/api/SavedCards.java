@@ -251,7 +251,7 @@ final class SavedCards {
         .thenCompose(holder -> {
           // A restore can have lost the card or its binding, and a redaction its number.
           if (holder.isEmpty()
-              || holder.get().isErased()
+              || !cards.hasNumber(holder.get())
               || holder.get().ownerReference() != customerReference) {
             return dismissSave(merchant, customerReference, anyRepetition);
           }

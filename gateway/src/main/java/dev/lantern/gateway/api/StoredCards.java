@@ -210,8 +210,15 @@ final class StoredCards {
     }
   }
 
+  /** Returns whether the number of {@code card} is neither erased nor under a forgotten key. */
+  boolean hasNumber(StoredCard card) {
+    Operation holder = card.holder();
+    return !card.isErased()
+        && !cipher.hasForgottenKey(holder.getEncryptedCard(), holder.getIntentEpoch());
+  }
+
   CardParameters decryptCard(StoredCard card) {
-    if (card.isErased()) {
+    if (!hasNumber(card)) {
       throw createErasedError();
     }
     try {
