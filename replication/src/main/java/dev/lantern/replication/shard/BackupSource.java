@@ -47,12 +47,12 @@ public final class BackupSource {
   }
 
   /**
-   * Returns nothing on a log replica, while the state is replaced, and while its checkpoint lacks
-   * an index file, which a restored store could never import.
+   * Returns nothing on a log replica, while the state is replaced or has diverged, and while its
+   * checkpoint lacks an index file, which a restored store could never import.
    */
   public Optional<SnapshotReader> openSnapshot() {
     return Optional.ofNullable(applier)
-        .filter(it -> !it.isSuspended() && it.findBacklog().isEmpty())
+        .filter(it -> !it.isSuspended() && !it.hasDiverged() && it.findBacklog().isEmpty())
         .map(it -> it.getStateMachine().openSnapshot());
   }
 
