@@ -117,7 +117,11 @@ final class ModelBatches {
     List<ModelTransaction> page = transactions.subList((int) cursor, end);
     return createResult(Status.OK)
         .addAllTransactions(
-            page.stream().filter(filter).map(ModelTransaction::toReportItem).toList())
+            page.stream()
+                .filter(filter)
+                .map(ModelTransaction::toReportItem)
+                .map(refusals::adjustLine)
+                .toList())
         .setNextCursor(end)
         .setEndCursor(transactions.size())
         .setHasMore(end < transactions.size());

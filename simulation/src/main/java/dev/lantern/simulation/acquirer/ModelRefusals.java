@@ -2,6 +2,7 @@ package dev.lantern.simulation.acquirer;
 
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
 import java.util.EnumMap;
@@ -20,6 +21,7 @@ public final class ModelRefusals {
   private final Map<KindCase, Status> forcedStatuses = new EnumMap<>(KindCase.class);
   private int emptyPageCount;
   private boolean ignoresEndCursors;
+  private boolean omitsSettledFlags;
 
   /** Answers every close of {@code batchId} with a mismatch, even one with equal totals. */
   public void refuseBatch(long batchId) {
@@ -58,6 +60,15 @@ public final class ModelRefusals {
   public Runnable ignoreEndCursors() {
     ignoresEndCursors = true;
     return () -> ignoresEndCursors = false;
+  }
+
+  /** Lists each line as unsettled, as a dialect's row without {@code {settled}} is read. */
+  public void omitSettledFlags() {
+    omitsSettledFlags = true;
+  }
+
+  AcquirerTransaction adjustLine(AcquirerTransaction line) {
+    return omitsSettledFlags ? line.toBuilder().clearIsSettled().build() : line;
   }
 
   boolean ignoresEndCursors() {
