@@ -13,7 +13,7 @@
 - In format 5, each leader searches the settled batches once in its term. It raises an exception for each such sale of 0.4.0, which withholds the funds unless a run has covered them.
 
 **Tests.** `UncollectedChargeTest`: five cases about a missing report fail without the fix. The scripts `payouts/uncaptured-sale-paid-without-report` and `acquirers/missing-report-releases-uncaptured-sale` pass.
-On real processes, a build without the fix released 400006 for four uncaptured sales, and this one withheld all of it after a restart on the same disks.
+On real processes, release 0.4.0 made 400006 available for four uncaptured sales, and this build withheld all of it after a restart on the same disks.
 
 **Cost.** `SettledBatch.is_report_matched` is new in format 5. An older batch counts as matched only if its reported totals equal the ledger's, so the search can withhold a sale with an unconfirmed capture that a differing report did list. `mark-approved` releases it.
 A cluster with such a batch scans its exceptions once in each term, 1,000 every 5 ms.
