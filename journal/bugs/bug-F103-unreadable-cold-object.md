@@ -26,9 +26,14 @@ In `ColdStorageTest`, each of these fails with its guard removed: `replacesTheOb
 
 The script `public/unreadable-cold-object-counts-as-copy` passes (one run): the object was written again after 9 failed reads, and all 20 sales survived.
 
+## Gaps in the first fix
+
+A model-run tester showed two. The status ignored the unreachable segments; `fully_replicated` now requires that there are none.
+And a store still deleted a file on the other site's confirmation while its own cold storage was down. It now keeps the file, unless its disk is nearly full.
+
 ## Cost
 
-A listing of each shard's objects every ten minutes, and a probe each second during an outage. While a site's cold storage and the other site are both down, nothing that was read can be evicted.
+A listing of each shard's objects every ten minutes, and a probe each second during an outage. While a site's cold storage is down, the segments that it reads from the other site stay on its disk.
 
 ## Still open (F108)
 

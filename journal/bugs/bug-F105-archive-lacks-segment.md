@@ -13,7 +13,7 @@
 `SnapshotIntegrity` decides whether the newest snapshot counts. `last-sync`, the barrier, `--once` and the need for a new snapshot all depend on that one answer.
 
 - Every listed segment must have a file. The directory is listed again when its time changes, and at least every 10 s.
-- A background pass reads the snapshot and its segments, and `--once` does that first. A damaged segment is renamed, and deleted only once it has been copied again.
+- A background pass reads the snapshot and its segments, and so does `--once`. A damaged segment is renamed, and deleted only once it has been copied again.
 
 The repair is a new snapshot, and not a copy of the one segment, because retention may have released that segment.
 
@@ -25,3 +25,8 @@ The three `ShardArchiveTest.confirmsNothingUntil...` tests fail with the check r
 
 `--once` reads the whole newest snapshot and its segments. A running archiver reads them at the snapshot rate for at most a tenth of the time. Neither was timed on a large archive.
 Damage counts as unnoticed until the next pass: by calculation up to three days for 1.4 TB at the default rate.
+
+## A gap in the first fix
+
+A model-run tester deleted one segment and truncated another. `--once` skipped its check because the snapshot was already incomplete, and the new snapshot reused the truncated file unread.
+It now reads the files after each snapshot. The test is `ArchiverTest.repairsAnAbsentAndATruncatedSegmentInOneRun`.

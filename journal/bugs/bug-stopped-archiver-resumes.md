@@ -11,6 +11,6 @@ A marker file in the archive was rejected, because it would miss an archiver tha
 
 The manual also called survivors newer than the archive, which is false for a standby that was absent.
 
-**Tests:** `ShardArchiveTest.startsNoNewChainOverEntriesThatAnAdoptionHasLost`, and its counterpart for an adoption that lost nothing.
+**Tests:** `ShardArchiveTest.startsNoNewChainOverEntriesThatAnAdoptionHasLost`, and its counterpart for an adoption that lost nothing. In the rerun of the tester's script the archiver stopped 11 times, and the archive kept all 10.
 
 **Cost:** one optional field. A leader that still runs 0.4.0 does not send it.

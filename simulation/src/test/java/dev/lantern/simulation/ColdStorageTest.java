@@ -22,6 +22,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColdStorageTest {
   private static final int SHARD = 1;
@@ -162,13 +164,16 @@ class ColdStorageTest {
         .isTrue();
   }
 
-  @Test
-  void keepsTheFilesOfTheOtherSiteThatItReadDuringAnOutage() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheFilesOfTheOtherSiteThatItReadDuringAnOutage(boolean isOtherSiteLost) {
     startEvictedCluster();
     cold.getObjects(Location.A, SHARD).setAvailable(false);
     merchants.replayAllKeys();
     waiter.requireCondition("every key is replayed", merchants::isFinished);
-    findMachines(Location.B).forEach(Machine::kill);
+    if (isOtherSiteLost) {
+      findMachines(Location.B).forEach(Machine::kill);
+    }
     world.runFor(SECONDS.toNanos(2));
     List<Long> localByteCounts = listLocalByteCounts(Location.A);
     assertThat(localByteCounts).anyMatch(byteCount -> byteCount > 0);

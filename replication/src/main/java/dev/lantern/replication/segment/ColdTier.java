@@ -33,7 +33,7 @@ public final class ColdTier implements SegmentCopies {
     this.fetchOrder = new FetchOrder(inventory);
     this.codec = new SegmentCodec(inventory, files, retainedBytes);
     this.reader = new ColdReader(inventory, files.getColdStorage(), codec, scheduler);
-    this.evictor = new SegmentEvictor(inventory, files.getColdStorage(), reader, codec);
+    this.evictor = new SegmentEvictor(inventory, files, reader, codec);
   }
 
   /** Sets the task that reads, or else requests, every record that pending operations need. */

@@ -5,6 +5,7 @@ import dev.lantern.replication.segment.SegmentInventory.LocalCopy;
 import dev.lantern.replication.storage.ColdStorage;
 import dev.lantern.replication.storage.ColdStorage.Content;
 import dev.lantern.replication.storage.ColdStorage.ReadFailure;
+import dev.lantern.replication.storage.SegmentFiles;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -28,6 +29,7 @@ final class SegmentEvictor {
   private static final int PIN_TICKS = SegmentInventory.RETENTION_TICKS / 4;
 
   private final SegmentInventory inventory;
+  private final SegmentFiles files;
   private final ColdStorage cold;
   private final ColdReader reader;
   private final SegmentCodec codec;
@@ -37,9 +39,10 @@ final class SegmentEvictor {
   private boolean hasUploadFailed;
 
   SegmentEvictor(
-      SegmentInventory inventory, ColdStorage cold, ColdReader reader, SegmentCodec codec) {
+      SegmentInventory inventory, SegmentFiles files, ColdReader reader, SegmentCodec codec) {
     this.inventory = inventory;
-    this.cold = cold;
+    this.files = files;
+    this.cold = files.getColdStorage();
     this.reader = reader;
     this.codec = codec;
   }
@@ -56,7 +59,10 @@ final class SegmentEvictor {
     if (inventory.getTickCount() % SCAN_TICKS == 0) {
       startUploads();
       // These add no copy, so reads cannot fill the disk while the other site is absent.
-      evictCopies(selectExcessCopies(MAX_EVICTION_COUNT, copy -> copy.isCached && canEvict(copy)));
+      evictCopies(
+          selectExcessCopies(
+              MAX_EVICTION_COUNT,
+              copy -> copy.isCached && canEvict(copy) && reader.isObjectTrusted(copy.name)));
     }
   }
 
@@ -95,7 +101,9 @@ final class SegmentEvictor {
         && copy.unwrittenFile == null
         && !uploadingEnds.contains(copy.endSequence)
         && copy.equals(inventory.getLocalCopies().get(copy.endSequence))
-        && !needsUpload(copy);
+        && !needsUpload(copy)
+        // A full disk would stop the store, and so lose more copies.
+        && (reader.isObjectTrusted(copy.name) || files.isDiskNearlyFull());
   }
 
   private boolean needsUpload(LocalCopy copy) {

@@ -137,7 +137,6 @@ public final class Archiver implements AutoCloseable {
 
   /** Returns when the archive can restore everything that was committed before the call. */
   public void archiveOnce() throws IOException, InterruptedException {
-    verifySnapshots(Long.MAX_VALUE);
     catchUpWithLeaders();
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPTS; attempt++) {
       copyEntriesDuringSnapshots();
@@ -147,8 +146,8 @@ public final class Archiver implements AutoCloseable {
       }
     }
     throw new OperationException(
-        "The archive cannot be restored: the stores trimmed entries before they were archived, in"
-            + " each of %d attempts".formatted(MAX_SNAPSHOT_ATTEMPTS));
+        "The archive cannot be restored: the stores trimmed entries before they were archived, or a"
+            + " file was damaged, in each of %d attempts".formatted(MAX_SNAPSHOT_ATTEMPTS));
   }
 
   /** Returns the time since every shard could restore all of its entries, if that ever held. */
@@ -224,11 +223,13 @@ public final class Archiver implements AutoCloseable {
     }
   }
 
-  /** The stores keep too little journal to wait until every snapshot is copied. */
+  /** The stores keep too little journal to wait until every snapshot is copied and read. */
   private void copyEntriesDuringSnapshots() throws IOException, InterruptedException {
     FutureTask<Boolean> snapshots =
         new FutureTask<>(() -> {
           copyDueSnapshots();
+          // A new snapshot reuses the segments' files without reading them.
+          verifySnapshots(Long.MAX_VALUE);
           return true;
         });
     Thread thread = Thread.ofVirtual().start(snapshots);

@@ -7,9 +7,9 @@ import dev.lantern.replication.proto.SealedSegment;
 
 /** A segment of one block with one record, for tests outside this package. */
 public record TestSegment(SealedSegment segment, ByteString file) {
-  public static TestSegment createSegment() {
+  public static TestSegment createSegment(long amount) {
     byte[][] records = new byte[SegmentFormat.BLOCK_SLOT_COUNT][];
-    records[0] = Operation.newBuilder().setAmount(1999).build().toByteArray();
+    records[0] = Operation.newBuilder().setAmount(amount).build().toByteArray();
     return new TestSegment(
         SealedSegment.newBuilder()
             .setEndSequence(records.length)

@@ -16,6 +16,9 @@ import dev.lantern.common.security.SecretsInitializer;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.proto.SegmentRevision;
+import dev.lantern.replication.segment.SegmentFormat;
+import dev.lantern.replication.segment.TestSegment;
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.store.proto.BackupRecord;
 import java.io.IOException;
@@ -46,6 +49,7 @@ class ArchiverTest {
   private final List<ModelShard> shards = Arrays.asList(new ModelShard(), new ModelShard());
   private Duration snapshotInterval = Duration.ofDays(1);
   private volatile Duration retention = Duration.ofSeconds(10);
+  private volatile List<TestSegment> segments = List.of();
   private volatile boolean isFromLeader;
   private volatile boolean areWitnessesReachable = true;
 
@@ -84,6 +88,22 @@ class ArchiverTest {
         new ShardArchive(directory.resolve("archive"), 1).verifyContents();
     assertThat(contents.snapshot().getIndex()).isZero();
     assertThat(contents.last()).isEqualTo(createPosition(30));
+  }
+
+  @Test
+  void repairsAnAbsentAndATruncatedSegmentInOneRun() throws Exception {
+    segments = List.of(TestSegment.createSegment(1), TestSegment.createSegment(2));
+    archiveOnce();
+    try (Stream<Path> paths = Files.list(directory.resolve("archive/shard-1/segments"))) {
+      List<Path> files = paths.toList();
+      Files.delete(files.getFirst());
+      Files.write(files.getLast(), new byte[1]);
+    }
+
+    archiveOnce();
+
+    assertThat(new ShardArchive(directory.resolve("archive"), 1).verifyContents().last())
+        .isEqualTo(createPosition(3 * ENTRIES_PER_SNAPSHOT));
   }
 
   @Test
@@ -280,6 +300,13 @@ class ArchiverTest {
       String path = "/v1/backup/shards/" + shard;
       store.addStreamRoute("GET", path + "/entries", "x/y", shards.get(shard)::sendEntries);
       store.addStreamRoute("GET", path + "/snapshot", "x/y", shards.get(shard)::sendSnapshot);
+      for (TestSegment segment : segments) {
+        store.addStreamRoute(
+            "GET",
+            BackupRoutes.getSegmentPath(shard, SegmentFormat.getFileName(segment.segment())),
+            "x/y",
+            (_, body) -> segment.file().writeTo(body));
+      }
     }
     store.start(configuration.getNode(STORE).admin().listen());
     return store;
@@ -340,6 +367,14 @@ class ArchiverTest {
         startIndex = commitIndex;
       }
       record.build().writeDelimitedTo(body);
+      for (TestSegment segment : segments) {
+        SegmentRevision revision =
+            SegmentRevision.newBuilder().setSegment(segment.segment()).build();
+        record
+            .setSnapshotChunk(ArchivedSegments.encodeList(List.of(revision)))
+            .build()
+            .writeDelimitedTo(body);
+      }
       record.setSnapshotChunk(ByteString.EMPTY).build().writeDelimitedTo(body);
     }
   }
