@@ -97,6 +97,28 @@ class ReplicationDefectTest {
 
   @Test
   @ExpectedToFail(
+      value = "F136: restarted members at one location never suffice for a new term",
+      withExceptions = MultipleFailuresError.class)
+  void resumesAfterAPowerLossWhileASiteIsRetired() {
+    fixture.applyToSite(Location.B, Machine::kill);
+    fixture.runFor(Duration.ofSeconds(5));
+    fixture.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_RETIRE_SITE, "b", () -> {});
+    submitPayments(250);
+    assertThat(getStatus().retiredSite()).isEqualTo("b");
+    assertThat(getStatus().serving()).isTrue();
+
+    for (Location location : List.of(Location.A, Location.THIRD)) {
+      fixture.applyToSite(location, Machine::losePower);
+      fixture.applyToSite(location, Machine::start);
+    }
+    fixture.runFor(MAX_REFUSAL);
+
+    ClusterStatus status = getStatus();
+    assertAll(() -> assertThat(status.serving()).as("%s", status.payments()).isTrue());
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "F145: the status ignores the standby's links to the log replicas",
       withExceptions = MultipleFailuresError.class)
   void promisesNoTakeoverByAStandbyThatReachesNoLogReplica() {
