@@ -91,6 +91,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Webhooks with many endpoints, and beside slow ones](webhook-scale-and-isolation.md)
 - [What a client can make a gateway hold](client-limits.md)
 - [What a payment writes](payment-storage.md)
+- [Cluster format 5](cluster-format-5.md)
 - [What operators are told](operator-status.md)
 - [What the fixes after 0.2.0 cost together](cost-of-the-fixes.md)
 - [What the stand-ins cost](stand-in-cost.md)
