@@ -3,6 +3,8 @@ package dev.lantern.payments.ledger;
 import dev.lantern.replication.storage.ShardStorage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The general table keys of the ledger: prefix 54, a table byte, a name and two numbers. */
 public enum LedgerKeys {
@@ -48,6 +50,25 @@ public enum LedgerKeys {
         .putLong(number)
         .putLong(secondNumber)
         .array();
+  }
+
+  /** Returns the names that have entries in this table, with one seek for each name. */
+  public List<String> listNames(ShardStorage storage) {
+    List<String> names = new ArrayList<>();
+    byte[] endKey = {PREFIX, (byte) (table + 1)};
+    int previousCount;
+    do {
+      previousCount = names.size();
+      storage.scanEntries(
+          createKey(names.isEmpty() ? "" : names.getLast() + '\1', 0, 0),
+          endKey,
+          false,
+          (key, _) -> {
+            names.add(new String(key, 2, key.length - 3 - 2 * Long.BYTES, StandardCharsets.UTF_8));
+            return false;
+          });
+    } while (names.size() > previousCount);
+    return names;
   }
 
   public static long getSecondNumber(byte[] key) {

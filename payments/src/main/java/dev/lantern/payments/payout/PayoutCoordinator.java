@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -115,11 +116,13 @@ public final class PayoutCoordinator implements PayoutCluster {
     PayoutRun run = state.getLastRun();
     boolean hasFormat5 = returnedAccounts.format5Check().getAsBoolean();
     directoryBarrier.run();
-    if (run.getId() != 0 && !run.getHasRetainedReturns()) {
-      returnedAccounts.restoreMarks(merchants, proposal.getId(), hasFormat5);
-    }
+    Set<Integer> unreadableMerchants =
+        run.getId() == 0 || run.getHasRetainedReturns()
+            ? Set.of()
+            : returnedAccounts.restoreMarks(merchants, proposal.getId(), hasFormat5);
     if (proposal.getId() != run.getId()) {
-      run = startRun(proposal.toBuilder().setHasRetainedReturns(hasFormat5).build(), state);
+      boolean hasRetainedReturns = hasFormat5 && unreadableMerchants.isEmpty();
+      run = startRun(proposal.toBuilder().setHasRetainedReturns(hasRetainedReturns).build(), state);
     }
     cutShards(run, NO_REPLAY);
     // A return that the cut covers has marked its account before its posting.
@@ -127,7 +130,7 @@ public final class PayoutCoordinator implements PayoutCluster {
     Queue<Runnable> openSteps = new ArrayDeque<>();
     List<Merchant> page = merchants.listMerchants(0, MERCHANTS_PER_STEP);
     while (!page.isEmpty()) {
-      List<PayoutOrder> orders = createOrders(run, page, carried);
+      List<PayoutOrder> orders = createOrders(run, page, unreadableMerchants, carried);
       if (openSteps.size() == MAX_OPEN_STEP_COUNT) {
         openSteps.remove().run();
       }
@@ -246,7 +249,10 @@ public final class PayoutCoordinator implements PayoutCluster {
   }
 
   private List<PayoutOrder> createOrders(
-      PayoutRun run, List<Merchant> page, CarriedBalances.Builder carried) {
+      PayoutRun run,
+      List<Merchant> page,
+      Set<Integer> unreadableMerchants,
+      CarriedBalances.Builder carried) {
     ReadPayoutTotals.Builder query = ReadPayoutTotals.newBuilder().setRunId(run.getId());
     page.forEach(merchant -> query.addMerchants(merchant.number()));
     Map<AccountKey, Long> sums = new LinkedHashMap<>();
@@ -274,6 +280,10 @@ public final class PayoutCoordinator implements PayoutCluster {
       Merchant merchant = Objects.requireNonNull(merchantsByNumber.get(key.merchant()));
       if (amount < 0) {
         carried.setNegativeCount(carried.getNegativeCount() + 1);
+      } else if (amount > 0
+          && !run.getIsExternal()
+          && unreadableMerchants.contains(key.merchant())) {
+        carried.setUnreadableReturnCount(carried.getUnreadableReturnCount() + 1);
       } else if (amount > 0
           && (run.getIsExternal() || trySetDestination(order, run, merchant, carried))) {
         orders.add(order.build());

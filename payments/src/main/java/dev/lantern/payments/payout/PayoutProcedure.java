@@ -188,6 +188,9 @@ public final class PayoutProcedure {
     reportCarried(
         carried.getReturnedAccountCount(), "of merchants whose bank account returned a payout");
     reportCarried(
+        carried.getUnreadableReturnCount(),
+        "of merchants whose returned payouts could not be read; check cold storage");
+    reportCarried(
         carried.getWithoutDebtorAccountCount(),
         "in currencies that 'lantern payout set-account' has given no account");
   }

@@ -1,5 +1,6 @@
 package dev.lantern.payments.payout;
 
+import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
@@ -7,16 +8,20 @@ import dev.lantern.payments.merchants.proto.ChunkResult;
 import dev.lantern.payments.merchants.proto.MerchantCommand;
 import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.proto.BankAccount;
+import dev.lantern.payments.proto.GetPayoutStatus;
 import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.proto.PayoutStatus;
 import dev.lantern.payments.proto.Posting;
 import dev.lantern.payments.proto.ReadTransactions;
 import dev.lantern.payments.proto.TransactionPage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -40,8 +45,11 @@ public record ReturnedAccounts(ShardCaller shards, BooleanSupplier format5Check)
    * Marks the account of each return in the ledger that format 5 has not yet retained. Format 4
    * loses a mark when its account is set again. Its data does not tell that from an operator's
    * removal of the account, so such an account is marked again too.
+   *
+   * @return the numbers of the merchants whose returns are unreadable, and whom no run may pay
    */
-  void restoreMarks(MerchantDirectory merchants, int runId, boolean hasFormat5) {
+  Set<Integer> restoreMarks(MerchantDirectory merchants, int runId, boolean hasFormat5) {
+    Set<Integer> unreadableMerchants = new HashSet<>();
     List<Merchant> page = merchants.listMerchants(0, MAX_OPEN_READ_COUNT);
     while (!page.isEmpty()) {
       List<Supplier<TransactionPage>> reads =
@@ -49,7 +57,11 @@ public record ReturnedAccounts(ShardCaller shards, BooleanSupplier format5Check)
       List<Supplier<ChunkResult>> commands = new ArrayList<>();
       for (int index = 0; index < page.size(); index++) {
         Merchant merchant = page.get(index);
-        for (BankAccount mark : collectMarks(merchant, reads.get(index).get())) {
+        Map<String, BankAccount> marksByPayoutId = getExistingMarks(merchant);
+        if (!tryAddReturns(merchant, reads.get(index), marksByPayoutId)) {
+          unreadableMerchants.add(merchant.number());
+        }
+        for (BankAccount mark : marksByPayoutId.values()) {
           commands.add(startMark(merchant.number(), mark, hasFormat5, "-run-" + runId));
         }
       }
@@ -58,16 +70,42 @@ public record ReturnedAccounts(ShardCaller shards, BooleanSupplier format5Check)
       }
       page = merchants.listMerchants(page.getLast().number(), MAX_OPEN_READ_COUNT);
     }
+    return unreadableMerchants;
   }
 
   /** An existing mark counts too, because retention can have deleted its return. */
-  private List<BankAccount> collectMarks(Merchant merchant, TransactionPage firstPage) {
+  private static Map<String, BankAccount> getExistingMarks(Merchant merchant) {
     Map<String, BankAccount> marksByPayoutId = new LinkedHashMap<>();
     for (BankAccount account : merchant.details().getBilling().getBankAccountsList()) {
       if (!account.getReturnedPayoutId().isEmpty()) {
         marksByPayoutId.put(account.getReturnedPayoutId(), account);
       }
     }
+    return marksByPayoutId;
+  }
+
+  /** Returns false if the read times out although the shard's leader answers other requests. */
+  private boolean tryAddReturns(
+      Merchant merchant,
+      Supplier<TransactionPage> firstRead,
+      Map<String, BankAccount> marksByPayoutId) {
+    try {
+      addReturns(merchant, firstRead.get(), marksByPayoutId);
+      return true;
+    } catch (OperationException e) {
+      // An unavailable shard fails the run here, and not after a timeout for each merchant.
+      int shard = PayoutKeys.getShard(merchant.number(), shards.getShardCount());
+      var unused =
+          shards
+              .startCall(
+                  shard, GetPayoutStatus.getDefaultInstance(), PayoutStatus.getDefaultInstance())
+              .get();
+      return false;
+    }
+  }
+
+  private void addReturns(
+      Merchant merchant, TransactionPage firstPage, Map<String, BankAccount> marksByPayoutId) {
     TransactionPage page = firstPage;
     while (true) {
       for (OperationView view : page.getViewsList()) {
@@ -77,7 +115,7 @@ public record ReturnedAccounts(ShardCaller shards, BooleanSupplier format5Check)
         }
       }
       if (!page.hasResumeCursor()) {
-        return List.copyOf(marksByPayoutId.values());
+        return;
       }
       page = startRead(TransactionPages.createNextRequest(createRequest(merchant), page)).get();
     }

@@ -9,7 +9,10 @@ import java.util.stream.IntStream;
 public interface ShardCaller {
   int getShardCount();
 
-  /** Sends {@code request}. The supplier waits for the response, and throws after a timeout. */
+  /**
+   * Sends {@code request}. The supplier waits for the response, and throws an OperationException
+   * after a timeout.
+   */
   <R extends Message> Supplier<R> startCall(int shard, Message request, R prototype);
 
   /** Returns the responses of all shards, starting with shard 1. */

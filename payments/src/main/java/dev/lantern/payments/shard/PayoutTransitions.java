@@ -18,6 +18,8 @@ import dev.lantern.payments.proto.PayoutReturn;
 import dev.lantern.payments.proto.PayoutRun;
 import dev.lantern.payments.proto.Posting;
 import dev.lantern.payments.proto.StoredPayout;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Applies the steps of payout runs, adjustments and returns on every replica (S9). */
 record PayoutTransitions(AppliedState state) {
@@ -47,6 +49,27 @@ record PayoutTransitions(AppliedState state) {
     return value == null
         ? StoredPayout.getDefaultInstance()
         : Records.parseValue(StoredPayout.getDefaultInstance(), value);
+  }
+
+  /** Returns the references of the PAYOUT_FAILURE postings of {@code merchant}. Reads no record. */
+  Set<Long> readFailureReferences(int merchant) {
+    Set<Long> references = new HashSet<>();
+    for (String currency : LedgerKeys.PAYOUT.listNames(state.getStorage())) {
+      state
+          .getStorage()
+          .scanEntries(
+              LedgerKeys.PAYOUT.createKey(currency, merchant, 0),
+              LedgerKeys.PAYOUT.createKey(currency, merchant, Long.MAX_VALUE),
+              false,
+              (_, value) -> {
+                StoredPayout payout = Records.parseValue(StoredPayout.getDefaultInstance(), value);
+                if (payout.getFailureReference() != 0) {
+                  references.add(payout.getFailureReference());
+                }
+                return true;
+              });
+    }
+    return references;
   }
 
   /** Returns the reference of the operation that has the key of {@code adjustment}, or 0. */

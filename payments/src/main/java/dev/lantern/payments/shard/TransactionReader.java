@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /** Reads one merchant's balance transactions in one shard. */
@@ -69,13 +70,16 @@ record TransactionReader(AppliedState state) {
       entries = findPayoutEntries(query, previousCut, cut);
       isInPayout = operation -> isInPayout(getPostedOperation(operation), previousCut, cut);
     }
+    LongPredicate isCandidate = createReferenceFilter(request);
     TransactionPage.Builder page = TransactionPage.newBuilder();
     for (int index = 0; index < entries.size(); index++) {
       if (index == MAX_SCANNED_COUNT || page.getViewsCount() > request.getQuery().getLimit()) {
         return page.setResumeCursor(entries.get(index - 1)).build();
       }
+      long reference = entries.get(index).getReference();
       // Retention can have deleted the record.
-      if (state.findOperation(entries.get(index).getReference()) instanceof Operation operation
+      if (isCandidate.test(reference)
+          && state.findOperation(reference) instanceof Operation operation
           && isInPayout.test(operation)) {
         OperationView view = createView(operation);
         if (matchesFilters(request, view)) {
@@ -113,6 +117,15 @@ record TransactionReader(AppliedState state) {
         .putAllAmounts(amounts)
         .setExpiredTimeMs(state.getExpiry().getExpiredTimeMs())
         .build();
+  }
+
+  /** A request for returns reads no record of a payout, whose segment can be in cold storage. */
+  private LongPredicate createReferenceFilter(ReadTransactions request) {
+    if (!request.getPostingTypesList().equals(List.of(Posting.Type.PAYOUT_FAILURE))) {
+      return _ -> true;
+    }
+    int merchant = request.getQuery().getMerchant();
+    return new PayoutTransitions(state).readFailureReferences(merchant)::contains;
   }
 
   /** Lists each kind of entry only within the times in which the payout can have any. */

@@ -3,6 +3,8 @@ package dev.lantern.payments.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
+import dev.lantern.common.OperationException;
+import dev.lantern.common.config.ErasureSettings;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.proto.MerchantChanges;
 import dev.lantern.payments.operation.BalanceChanges;
@@ -35,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -52,10 +55,9 @@ final class PayoutFixture implements ShardCaller, PayoutFiles {
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  final SimulatedShards cluster = new SimulatedShards(SHARD_COUNT);
+  final SimulatedShards cluster;
   final MerchantDirectory directory = new MerchantDirectory();
-  final ReturnedAccounts returnedAccounts =
-      new ReturnedAccounts(this, cluster.shardClient::hasFormat5);
+  final ReturnedAccounts returnedAccounts;
   final List<RunRecord> publishedRuns = new ArrayList<>();
   final List<String> messages = new ArrayList<>();
   final TreeMap<Integer, RunRecord> records = new TreeMap<>();
@@ -67,6 +69,12 @@ final class PayoutFixture implements ShardCaller, PayoutFiles {
   private int keyCount;
 
   PayoutFixture() {
+    this(ErasureSettings.DEFAULT);
+  }
+
+  PayoutFixture(ErasureSettings erasureSettings) {
+    cluster = new SimulatedShards(SHARD_COUNT, 1, erasureSettings);
+    returnedAccounts = new ReturnedAccounts(this, cluster.shardClient::hasFormat5);
     BankAccount account = BankAccount.newBuilder().setIban("DE89370400440532013000").build();
     MerchantChanges.Builder changes = MerchantChanges.newBuilder();
     changes.addBillingSettingsBuilder().addDebtorAccounts(account);
@@ -207,7 +215,12 @@ final class PayoutFixture implements ShardCaller, PayoutFiles {
     cluster.runForSeconds(0.01);
     stepHook.run();
     return () -> {
-      R response = cluster.awaitResult(result);
+      R response;
+      try {
+        response = cluster.awaitResult(result);
+      } catch (CancellationException e) {
+        throw new OperationException("The leader of shard=" + shard + " did not answer");
+      }
       stepHook.run();
       return response;
     };

@@ -18,7 +18,6 @@ import dev.lantern.payments.acquirer.proto.DisputeStatus;
 import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.payout.ShardCaller;
@@ -43,10 +42,7 @@ import dev.lantern.payments.proto.RetainedDetails;
 import dev.lantern.payments.proto.StartAudit;
 import dev.lantern.payments.settlement.proto.RecordDisputes;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
-import dev.lantern.replication.proto.SealedSegment;
-import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.replication.storage.SegmentFiles;
-import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -73,7 +69,7 @@ class RetentionTest {
                 .build());
     settleAndCheck();
     Balance balance = cluster.getBalance(MERCHANT);
-    List<String> files = listSegmentNames();
+    List<String> files = cluster.shards.getFirst().listSegmentNames();
 
     advanceToDay(599);
     assertThat(exists(sale)).isTrue();
@@ -313,8 +309,8 @@ class RetentionTest {
                 .setCustomerChange(
                     CustomerChange.newBuilder().setType(CustomerChange.Type.CUSTOMER_CREATED))
                 .build());
-    sealRecords();
-    List<String> files = listSegmentNames();
+    cluster.sealRecords();
+    List<String> files = cluster.shards.getFirst().listSegmentNames();
     files.forEach(cluster.shards.getFirst().getStorage("b-store").getSegmentFiles()::deleteFile);
     cluster.shards.getFirst().restartFollower();
     cluster.changeLeaders("b-store", true);
@@ -349,7 +345,7 @@ class RetentionTest {
   @Test
   void waitsForSettlementAndForALedgerCheck() {
     Operation unsettled = submit(createSale("sale", 500));
-    sealRecords();
+    cluster.sealRecords();
     checkLedger();
     advanceToDay(601);
     assertThat(exists(unsettled)).isTrue();
@@ -429,17 +425,8 @@ class RetentionTest {
 
   private void settleAndCheck() {
     cluster.shards.getFirst().getSettlement().proposeSettlement();
-    sealRecords();
+    cluster.sealRecords();
     checkLedger();
-  }
-
-  /** The end of the cards' lifetime seals a short segment. */
-  private void sealRecords() {
-    SimulatedProcess leader = cluster.getProcess("a-store");
-    leader
-        .getWallClock()
-        .setReference(leader.getWallClock().getSystemMillis(), leader.getMonotonicNanos());
-    cluster.runForSeconds(20);
   }
 
   private void setClockToDay(int day) {
@@ -462,21 +449,6 @@ class RetentionTest {
     assertThat(reports.getFirst().getViolationsList()).isEmpty();
     assertThat(reports.getLast()).isEqualTo(reports.getFirst());
     cluster.callLeader(1, reports.getFirst().getCheckpoint(), AuditStarted.getDefaultInstance());
-  }
-
-  private List<String> listSegmentNames() {
-    ShardStorage storage = cluster.shards.getFirst().getStorage("a-store");
-    List<String> names = new ArrayList<>();
-    storage.scanEntries(
-        new byte[] {0x3E},
-        new byte[] {0x3F},
-        false,
-        (_, row) ->
-            names.add(
-                SegmentFormat.getFileName(
-                    Records.parseValue(SealedSegment.getDefaultInstance(), row))));
-    assertThat(names).allMatch(name -> storage.getSegmentFiles().findSize(name).isPresent());
-    return names;
   }
 
   private Operation submit(Operation request) {

@@ -2,6 +2,7 @@ package dev.lantern.payments.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.common.config.ErasureSettings;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.merchants.MerchantDirectory;
@@ -12,6 +13,7 @@ import dev.lantern.payments.merchants.proto.ReadMerchantChanges;
 import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.payout.PayoutCoordinator;
 import dev.lantern.payments.proto.BankAccount;
+import dev.lantern.payments.proto.CarriedBalances;
 import dev.lantern.payments.proto.PayoutCommand;
 import dev.lantern.payments.proto.PayoutOrder;
 import dev.lantern.payments.proto.PayoutRun;
@@ -30,7 +32,8 @@ final class ReturnedAccountTest {
   private static final BankAccount OTHER_ACCOUNT =
       BankAccount.newBuilder().setIban("CH9300762011623852957").build();
 
-  private final PayoutFixture fixture = new PayoutFixture();
+  private final PayoutFixture fixture =
+      new PayoutFixture(new ErasureSettings("10s", null, "28s", null));
   private final MerchantDirectory directory = new MerchantDirectory();
   private final PayoutCoordinator coordinator =
       new PayoutCoordinator(
@@ -126,6 +129,54 @@ final class ReturnedAccountTest {
     returnFirstPayout();
 
     assertThat(executeRun()).isEmpty();
+  }
+
+  @Test
+  void paysWithoutTheSegmentOfAnEarlierPayout() {
+    payAccount(OTHER_ACCOUNT);
+    upgradeCluster();
+    makeSegmentsUnreachable();
+    fixture.adjustBalance(1, "second credit", 100);
+
+    assertThat(executeRun()).map(BankAccount::getIban).containsExactly(OTHER_ACCOUNT.getIban());
+    assertThat(coordinator.readState().getLastRun().getHasRetainedReturns()).isTrue();
+  }
+
+  @Test
+  void carriesForwardOnlyTheMerchantWhoseReturnIsUnreadable() {
+    payAccount(CLOSED_ACCOUNT);
+    returnFirstPayout();
+    setAccount(CLOSED_ACCOUNT.toBuilder().clearBic().build());
+    upgradeCluster();
+    makeSegmentsUnreachable();
+    MerchantCommand.Builder command = MerchantCommand.newBuilder();
+    command.getCreateBuilder().setIsLastChunk(true).addMerchantsBuilder().setName("Second shop");
+    submitCommand(command);
+    fixture.adjustBalance(2, "credit", 100);
+
+    CarriedBalances carried = coordinator.executeRun(PayoutRun.newBuilder().setId(2).build());
+
+    assertThat(carried.getUnreadableReturnCount()).isEqualTo(1);
+    assertThat(coordinator.readRun(2).getOrdersList())
+        .map(PayoutOrder::getMerchant)
+        .containsExactly(2);
+    assertThat(coordinator.readState().getLastRun().getHasRetainedReturns()).isFalse();
+  }
+
+  /** Seals the records of merchant 1, and moves the leaders to a store that lacks the segments. */
+  private void makeSegmentsUnreachable() {
+    SimulatedShards cluster = fixture.cluster;
+    for (int index = 0; index < 12; index++) {
+      fixture.completeSale(PayoutFixture.MERCHANT_COUNT, 100);
+    }
+    cluster.sealRecords();
+    TestShardGroup shard =
+        cluster.shards.get(PayoutKeys.getShard(1, PayoutFixture.SHARD_COUNT) - 1);
+    List<String> names = shard.listSegmentNames();
+    assertThat(names).isNotEmpty();
+    names.forEach(shard.getStorage("b-store").getSegmentFiles()::deleteFile);
+    shard.restartFollower();
+    cluster.changeLeaders("b-store", true);
   }
 
   private void upgradeCluster() {

@@ -292,6 +292,15 @@ final class SimulatedShards {
     publishView();
   }
 
+  /** The end of the cards' lifetime seals a short segment. */
+  void sealRecords() {
+    SimulatedProcess leader = getProcess("a-store");
+    leader
+        .getWallClock()
+        .setReference(leader.getWallClock().getSystemMillis(), leader.getMonotonicNanos());
+    runForSeconds(20);
+  }
+
   /** Publishes a view that lists the gateway as cut off from its stores. */
   void isolateGateway() {
     shardClient.updateView(getView().toBuilder().addIsolatedGateways(GATEWAY).build());

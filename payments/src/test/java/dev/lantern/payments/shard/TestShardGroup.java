@@ -1,15 +1,20 @@
 package dev.lantern.payments.shard;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.rpc.RequestHandler;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.merchants.SystemShard;
+import dev.lantern.payments.operation.Records;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
+import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.MemoryDisk;
@@ -221,5 +226,20 @@ final class TestShardGroup {
     public <M extends Message> void registerHandler(M prototype, RequestHandler<M> handler) {
       handlers.add(cluster.getRpc(leader.store).registerHandler(shard, prototype, handler));
     }
+  }
+
+  List<String> listSegmentNames() {
+    ShardStorage storage = getStorage("a-store");
+    List<String> names = new ArrayList<>();
+    storage.scanEntries(
+        new byte[] {0x3E},
+        new byte[] {0x3F},
+        false,
+        (_, row) ->
+            names.add(
+                SegmentFormat.getFileName(
+                    Records.parseValue(SealedSegment.getDefaultInstance(), row))));
+    assertThat(names).allMatch(name -> storage.getSegmentFiles().findSize(name).isPresent());
+    return names;
   }
 }
