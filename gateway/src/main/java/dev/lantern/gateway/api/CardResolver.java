@@ -40,6 +40,10 @@ final class CardResolver {
       return method.details().getCustomerReference() != 0;
     }
 
+    UsableCard withBinding() {
+      return new UsableCard(method, networkTransactionId, /* isBound= */ true, reads);
+    }
+
     UsableCard withCvc(String cvc) {
       return new UsableCard(
           new CardParameters(method.card().withCvc(cvc), method.details()),

@@ -76,28 +76,15 @@ final class CardVerifier {
         });
   }
 
-  /**
-   * Completes with the issuer's approval or decline, which uses up the card's CVC.
-   *
-   * @param unboundCustomerReference the customer to which the card is bound first, or 0
-   */
+  /** Completes with the issuer's approval or decline, which uses up the card's CVC. */
   CompletableFuture<AcquirerResult> verifyCard(
-      Merchant merchant,
-      PaymentMethodDetails method,
-      AuthorizeCall.Builder call,
-      long unboundCustomerReference) {
+      Merchant merchant, PaymentMethodDetails method, AuthorizeCall.Builder call) {
     call.getStoredCredentialBuilder().setUsage(StoredCredential.Usage.FIRST);
-    CompletableFuture<Void> binding =
-        unboundCustomerReference == 0
-            ? CompletableFuture.completedFuture(null)
-            : services
-                .savedCards()
-                .bindCard(merchant, unboundCustomerReference, method.getStoredReference());
-    return binding
-        .thenCompose(_ ->
-            call.getCvc().isEmpty() && cvcs.mayHaveCvc(method)
-                ? cvcs.findCvc(merchant, method)
-                : CompletableFuture.completedFuture(call.getCvc()))
+    CompletableFuture<String> cvcLookup =
+        call.getCvc().isEmpty() && cvcs.mayHaveCvc(method)
+            ? cvcs.findCvc(merchant, method)
+            : CompletableFuture.completedFuture(call.getCvc());
+    return cvcLookup
         .thenCompose(cvc -> services.store().verifyCard(merchant, call.setCvc(cvc).build()))
         .thenApply(result -> {
           if (!call.getCvc().isEmpty()) {
@@ -124,8 +111,12 @@ final class CardVerifier {
               isBound));
     }
     CardParameters method = services.cards().decryptCard(card);
-    return verifyCard(
-            merchant, method.details(), method.createCall(), isBound ? 0 : customerReference)
+    CompletableFuture<Void> binding =
+        isBound || customerReference == 0
+            ? CompletableFuture.completedFuture(null)
+            : services.savedCards().bindCard(merchant, customerReference, card.getReference());
+    return binding
+        .thenCompose(_ -> verifyCard(merchant, method.details(), method.createCall()))
         .thenApply(result -> {
           if (result.getStatus() != AcquirerResult.Status.APPROVED) {
             throw new ApiException(

@@ -188,12 +188,21 @@ final class KeptCvcs {
     @Override
     public void handleResult(SubmissionResult result) {
       condition.handleResult(result);
-      if (result instanceof SubmissionResult.Completed completed) {
+      if (result instanceof SubmissionResult.Completed completed && usesCard(completed.view())) {
         applyOutcome(completed.view().getOperation().getOutcome());
       } else if (result instanceof SubmissionResult.Pending(OperationView view)
+          && usesCard(view)
           && watchedReferences.add(view.getOperation().getReference())) {
         watchPayment(view.getOperation().getReference(), MAX_RETRY_COUNT);
       }
+    }
+
+    /**
+     * A replay returns an earlier attempt, after which its PaymentIntent can have changed cards.
+     */
+    private boolean usesCard(OperationView view) {
+      return StoredCards.describeCard(view.getOperation(), 0, 0).method().getStoredReference()
+          == method.getStoredReference();
     }
 
     private void applyOutcome(Outcome outcome) {

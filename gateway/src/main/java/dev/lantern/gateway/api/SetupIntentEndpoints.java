@@ -35,7 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of SetupIntents, which verify a card and save it without a payment. */
@@ -53,7 +53,7 @@ final class SetupIntentEndpoints {
     private final Map<Long, CompletableFuture<AcquirerResult>> resultsByCard = new HashMap<>();
 
     /** Derives the failure from the latest change. A decline can have erased the card. */
-    private @Nullable UnaryOperator<Operation> failureFactory;
+    private @Nullable Function<Operation, CompletableFuture<Operation>> failureFactory;
 
     private boolean isCounted;
   }
@@ -199,7 +199,10 @@ final class SetupIntentEndpoints {
         .thenApply(_ -> setContent(change, setup));
   }
 
-  /** Resolves the request's card, or {@code fallbackId}, and keeps the request's CVC with it. */
+  /**
+   * Resolves the request's card, or {@code fallbackId}, and keeps the request's CVC with it. A card
+   * from payment_method_data is bound to the customer, whose redaction then finds it.
+   */
   private CompletableFuture<CardResolver.UsableCard> resolveCard(
       OperationRequest request, long customerReference, String fallbackId) {
     String id =
@@ -216,7 +219,26 @@ final class SetupIntentEndpoints {
                     named.id(),
                     customerReference,
                     /* isConfirmed= */ true)
-                .thenApply(card -> card.withCvc(named.cvc())));
+                .thenApply(card -> card.withCvc(named.cvc())))
+        .thenCompose(card ->
+            request.call().getParameters().findObject("payment_method_data") == null
+                ? CompletableFuture.completedFuture(card)
+                : bindCard(request, card, customerReference));
+  }
+
+  /** Does nothing if {@code card} is bound, or if {@code customerReference} is 0. */
+  private CompletableFuture<CardResolver.UsableCard> bindCard(
+      OperationRequest request, CardResolver.UsableCard card, long customerReference) {
+    if (card.isBound() || customerReference == 0) {
+      return CompletableFuture.completedFuture(card);
+    }
+    return services
+        .savedCards()
+        .bindCard(
+            request.call().getMerchant(),
+            customerReference,
+            card.method().details().getStoredReference())
+        .thenApply(_ -> card.withBinding());
   }
 
   /** Completes with empty records for the reference 0. */
@@ -292,7 +314,7 @@ final class SetupIntentEndpoints {
   private CompletableFuture<Operation> verifyCard(
       OperationRequest request, Confirmation confirmation, Operation latest) {
     if (confirmation.failureFactory != null) {
-      return CompletableFuture.completedFuture(confirmation.failureFactory.apply(latest));
+      return confirmation.failureFactory.apply(latest);
     }
     Merchant merchant = request.call().getMerchant();
     SetupDetails setup = personalData.readSetup(latest);
@@ -307,6 +329,8 @@ final class SetupIntentEndpoints {
               }
               return card;
             })
+        // Each repetition binds, because the customer can have been set during the verification.
+        .thenCompose(card -> bindCard(request, card, customerReference))
         .thenCompose(card -> {
           AuthorizeCall.Builder call = card.method().createCall();
           if (CardUsageParameters.parseThreeDSecure(request.call().getParameters())
@@ -317,15 +341,13 @@ final class SetupIntentEndpoints {
           return confirmation
               .resultsByCard
               .computeIfAbsent(
-                  method.getStoredReference(),
-                  _ ->
-                      verifier.verifyCard(
-                          merchant, method, call, card.isBound() ? 0 : customerReference))
+                  method.getStoredReference(), _ -> verifier.verifyCard(merchant, method, call))
               .thenCompose(result -> {
                 if (result.getStatus() == AcquirerResult.Status.APPROVED) {
                   return prepareSuccess(request, latest, card, result);
                 }
-                confirmation.failureFactory = current -> createFailure(current, card, result);
+                confirmation.failureFactory =
+                    current -> prepareFailure(request, current, card, result);
                 return CompletableFuture.completedFuture(createFailure(latest, card, result));
               });
         });
@@ -354,9 +376,26 @@ final class SetupIntentEndpoints {
             request.call().getMerchant(),
             customerReference,
             method.getStoredReference(),
-            /* isBound= */ true,
+            card.isBound(),
             calls.identifyRequest(request))
         .thenApply(_ -> success);
+  }
+
+  /**
+   * The decline stands even if {@code card} can no longer be bound to the customer of {@code
+   * latest}.
+   */
+  private CompletableFuture<Operation> prepareFailure(
+      OperationRequest request,
+      Operation latest,
+      CardResolver.UsableCard card,
+      AcquirerResult decline) {
+    return bindCard(request, card, latest.getCustomerChange().getCustomerReference())
+        .exceptionallyCompose(failure ->
+            CustomerStore.getCause(failure) instanceof ApiException
+                ? CompletableFuture.completedFuture(card)
+                : CompletableFuture.failedFuture(failure))
+        .thenApply(_ -> createFailure(latest, card, decline));
   }
 
   private Operation createFailure(

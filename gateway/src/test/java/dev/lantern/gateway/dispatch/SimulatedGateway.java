@@ -81,6 +81,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   OperationPage readResponse = OperationPage.getDefaultInstance();
   Rejection followUpRejection = Rejection.NOT_REJECTED;
   final List<AuthorizeCall> verifications = new ArrayList<>();
+  AcquirerResult.Status verificationStatus = AcquirerResult.Status.DECLINED;
 
   /** If present, it answers every submission at once. */
   @Nullable Function<Operation, SubmissionResult> submissionHandler;
@@ -241,9 +242,8 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   @Override
   public void verifyCard(int merchant, AuthorizeCall card, Consumer<AcquirerResult> onResult) {
     verifications.add(card);
-    AcquirerResult decline =
-        AcquirerResult.newBuilder().setStatus(AcquirerResult.Status.DECLINED).build();
-    process.schedule(TimeUnit.MILLISECONDS.toNanos(100), () -> onResult.accept(decline));
+    AcquirerResult result = AcquirerResult.newBuilder().setStatus(verificationStatus).build();
+    process.schedule(TimeUnit.MILLISECONDS.toNanos(100), () -> onResult.accept(result));
   }
 
   @Override

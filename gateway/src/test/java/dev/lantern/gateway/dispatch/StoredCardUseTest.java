@@ -10,6 +10,7 @@ import dev.lantern.gateway.objects.ObjectFields;
 import dev.lantern.gateway.objects.PaymentMethodIds;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.erasure.RepairPlanner;
@@ -31,6 +32,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ReadCustomer;
+import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.proto.WatchOperationResponse;
 import dev.lantern.testkit.SimulatedWorld;
@@ -47,7 +49,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** When a stored card may pay or be attached. The issuer declines every verification. */
+/** When a stored card may pay or be attached. By default the issuer declines a verification. */
 final class StoredCardUseTest {
   private static final String PAYMENTS = "/v1/payment_intents";
   private static final String METHODS = "/v1/payment_methods";
@@ -274,6 +276,65 @@ final class StoredCardUseTest {
         .matches(Operation::getIsToken)
         .matches(
             holder -> RepairPlanner.isUnflaggedToken(holder.toBuilder().clearIsToken().build()));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DECLINED", "APPROVED", "PENDING"})
+  void ignoresTheReplayedOutcomeOfAnotherCard(Outcome outcome) {
+    paymentOutcome = Outcome.DECLINED;
+    sendPayment(storeCard(CARD));
+    Operation earlierAttempt = getLatestRecord().getView().getOperation();
+    String cardId = storeCard(CARD_WITH_CVC);
+    sendPayment(cardId);
+
+    gateway.submittedCondition.handleResult(
+        createResult(earlierAttempt.toBuilder().setOutcome(outcome).build()));
+    world.runFor(TimeUnit.SECONDS.toNanos(2));
+
+    assertThat(erasures).isEmpty();
+    assertThat(cvcsByHash.values()).singleElement().matches(cvc -> cvc.size() > 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnconfirmedSetupIntentBindsItsNewCardToItsCustomer(boolean isUpdate) {
+    String form = "customer=" + createCustomer();
+    JsonNode setup =
+        isUpdate
+            ? sendPost(
+                SETUPS + "/" + sendPost(SETUPS, form).get("id").asString(), CARD_DATA.substring(1))
+            : sendPost(SETUPS, form + CARD_DATA);
+    String cardId = setup.get("payment_method").asString();
+
+    assertThat(getErrorCode(sendPayment(cardId + "&customer=" + createCustomer())))
+        .isEqualTo(UNEXPECTED_STATE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPROVED", "DECLINED"})
+  void bindsTheCardToACustomerThatIsSetDuringTheVerification(AcquirerResult.Status status) {
+    String cardId = storeCard(CARD);
+    createCustomer();
+    long customerReference = getLatestReference();
+    String setupId = sendPost(SETUPS, "payment_method=" + cardId).get("id").asString();
+    long setupReference = getLatestReference();
+    gateway.verificationStatus = status;
+    gateway.submissionHandler =
+        request -> {
+          gateway.submissionHandler = this::commitOperation;
+          Operation.Builder update =
+              Objects.requireNonNull(changesByObject.get(setupReference)).toBuilder();
+          update.getCustomerChangeBuilder().setCustomerReference(customerReference);
+          changesByObject.put(setupReference, update.build());
+          return new SubmissionResult.Rejected(Rejection.STALE_CHANGE);
+        };
+
+    sendPost(SETUPS + "/" + setupId + "/confirm", "");
+
+    assertThat(gateway.getStatuses())
+        .endsWith(status == AcquirerResult.Status.APPROVED ? 200 : 402);
+    assertThat(gateway.verifications).hasSize(1);
+    assertThat(getErrorCode(sendPayment(cardId))).isEqualTo(UNEXPECTED_STATE);
   }
 
   private void assertThatCardIsErased(String cardId) {
