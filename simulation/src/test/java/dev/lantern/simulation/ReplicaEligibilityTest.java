@@ -93,6 +93,27 @@ class ReplicaEligibilityTest {
             sent -> sent.hasAppend() || sent.getSnapshot().getManifestResponse().hasManifest());
   }
 
+  @Test
+  void suppliesNoBackupSnapshotWithWrongRecords() {
+    runFor(5);
+    ReplicaMachine leader = findStoreAtSiteA(/* isLeader= */ true);
+    ReplicaMachine follower = findStoreAtSiteA(/* isLeader= */ false);
+    assertThat(canOpenBackupSnapshot(follower)).isTrue();
+
+    swapUnsealedRecords(follower.findStorage(SHARD).orElseThrow());
+    runFor(20);
+    finishPayments();
+
+    assertThat(canOpenBackupSnapshot(follower)).isFalse();
+    assertThat(canOpenBackupSnapshot(leader)).isTrue();
+  }
+
+  private static boolean canOpenBackupSnapshot(ReplicaMachine store) {
+    var snapshot = store.findBackupSource(SHARD).orElseThrow().openSnapshot();
+    snapshot.ifPresent(reader -> reader.close());
+    return snapshot.isPresent();
+  }
+
   private static void swapUnsealedRecords(ShardStorage storage) {
     NavigableMap<Long, byte[]> records = new TreeMap<>();
     storage.scanRecords(0, (sequence, record) -> records.put(sequence, record) == null);
