@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.config.ErasureSettings;
-import dev.lantern.common.config.WitnessLayout;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -50,7 +49,6 @@ import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.simulation.machine.WitnessMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -143,9 +141,9 @@ final class SimulatedCluster {
     this.purpose = purpose;
     this.trace = trace;
     this.storeProfiles = profiles;
-    RandomGenerator random = world.getRandom();
-    this.replicasPerSite = random.nextInt(1, 3);
-    this.topology = createTopology(random, paymentShardCount);
+    this.replicasPerSite = world.getRandom().nextInt(1, 3);
+    this.topology =
+        SimulatedTopologies.createTopology(world, purpose, replicasPerSite, paymentShardCount);
     this.network = new FaultyNetwork(world, topology);
     this.journalCheckers =
         IntStream.rangeClosed(0, topology.getPaymentShardCount())
@@ -468,34 +466,5 @@ final class SimulatedCluster {
   /** Requires that every replica has applied the same entries, or their states differ. */
   void setPaymentCommandRewriter(UnaryOperator<ByteString> rewriter) {
     paymentCommandRewriter = rewriter;
-  }
-
-  private Topology createTopology(RandomGenerator random, IntSupplier paymentShardCount) {
-    List<Topology.Node> nodes = new ArrayList<>();
-    int storeCount = replicasPerSite + random.nextInt(2);
-    int gatewayCount = random.nextInt(1, 3) + (purpose == Purpose.SETTLEMENT ? 1 : 0);
-    for (Location site : List.of(Location.A, Location.B)) {
-      addNodes(nodes, Role.STORE, site, storeCount);
-      addNodes(nodes, Role.GATEWAY, site, gatewayCount);
-    }
-    WitnessLayout layout =
-        world.getSeed() >= FIRST_SPREAD_SEED ? WitnessLayout.SPREAD : WitnessLayout.THIRD;
-    for (Location location : Location.values()) {
-      addNodes(
-          nodes, Role.WITNESS, location, Collections.frequency(layout.getLocations(), location));
-    }
-    addNodes(nodes, Role.LOG_REPLICA, Location.THIRD, random.nextInt(1, 3));
-    addNodes(nodes, Role.EDGE, Location.THIRD, purpose == Purpose.EDGE ? random.nextInt(2, 4) : 0);
-    if (world.getSeed() % FIRST_SPREAD_SEED >= FIRST_RELAY_SEED) {
-      addNodes(nodes, Role.RELAY, Location.THIRD, random.nextInt(1, 3));
-    }
-    return new Topology(nodes, paymentShardCount.getAsInt());
-  }
-
-  private static void addNodes(List<Topology.Node> nodes, Role role, Location location, int count) {
-    for (int number = 1; number <= count; number++) {
-      String name = location.getLabel() + "-" + role.getLabel() + "-" + number;
-      nodes.add(new Topology.Node(name, role, location, role == Role.WITNESS ? 0 : 1));
-    }
   }
 }
