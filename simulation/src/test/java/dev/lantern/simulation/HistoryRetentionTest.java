@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.proto.Member;
+import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ReplicaRole;
 import dev.lantern.replication.proto.ShardConfiguration;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** History is deleted, and reported as replicated, only if both sites have it (R8). */
 class HistoryRetentionTest {
@@ -67,6 +70,44 @@ class HistoryRetentionTest {
     merchants.replayAllKeys();
 
     assertThat(waiter.waitUntil(merchants::isFinished, SECONDS.toNanos(180))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void keepsEveryApprovalIfTheLostSiteIsRetiredBeforeTheStaleStoreStarts(
+      boolean retiresBeforeTakeover, boolean restartsLogReplicas) {
+    cluster.enableHistoryChecker();
+    retireSiteAWhileSegmentsAreMissing(retiresBeforeTakeover);
+    if (restartsLogReplicas) {
+      findReplicas(Location.THIRD).forEach(Machine::losePower);
+      findReplicas(Location.THIRD).forEach(Machine::start);
+      runFor(10);
+    }
+
+    findReplicas(Location.B).forEach(Machine::start);
+    merchants.replayAllKeys();
+
+    assertThat(waiter.waitUntil(merchants::isFinished, SECONDS.toNanos(180))).isTrue();
+    runFor(60);
+    assertThat(findReplicas(Location.B))
+        .allMatch(store -> isMember(store) && !getReport(store).getHasMissingSegments());
+    assertThat(findReplicas(Location.THIRD))
+        .as("the log replicas discard the tail")
+        .allMatch(replica -> getReport(replica).getLast().getIndex() == 0);
+  }
+
+  @Test
+  void admitsTheStaleStoreOfTheRemainingSiteIfNoLogReplicaHasTheTail() {
+    retireSiteAWhileSegmentsAreMissing(/* retiresBeforeTakeover= */ false);
+    findReplicas(Location.THIRD).forEach(HistoryRetentionTest::destroyMachine);
+    ReplicaMachine staleStore = findReplicas(Location.B).getLast();
+    staleStore.start();
+    runFor(30);
+    assertThat(isMember(staleStore)).as("a log replica can still return").isFalse();
+
+    findReplicas(Location.THIRD).forEach(Machine::start);
+
+    assertThat(waiter.waitUntil(() -> isMember(staleStore), SECONDS.toNanos(60))).isTrue();
   }
 
   @Test
@@ -186,6 +227,30 @@ class HistoryRetentionTest {
     replaceThirdLocation();
 
     assertThat(getConfiguration().getInstalledTerm()).isEqualTo(getConfiguration().getTerm());
+  }
+
+  private void retireSiteAWhileSegmentsAreMissing(boolean retiresBeforeTakeover) {
+    joinWithEmptyStore();
+    finishPayments();
+    runFor(30);
+    ReplicaMachine store = findReplicas(Location.B).getFirst();
+    findReplicas(Location.A).forEach(HistoryRetentionTest::destroyMachine);
+    cluster.getMachines().stream()
+        .filter(it -> it.getNode().location() == Location.A)
+        .forEach(Machine::kill);
+    cluster.dropMessages(message -> retiresBeforeTakeover && message instanceof ShardMessage);
+    runFor(20);
+    assertThat(getConfiguration().hasBase()).isEqualTo(!retiresBeforeTakeover);
+
+    cluster.submitCommand(OperatorAction.OPERATOR_ACTION_RETIRE_SITE, "a", () -> {});
+    runFor(1);
+    cluster.dropMessages(_ -> false);
+    runFor(20);
+
+    assertThat(cluster.getView().getRetiredSite()).isEqualTo("a");
+    assertThat(getConfiguration().getInSyncList())
+        .containsExactly(store.createReport().getMember());
+    assertThat(getReport(store).getHasMissingSegments()).isTrue();
   }
 
   private void replaceThirdLocation() {

@@ -50,7 +50,7 @@ enum PlantedBug {
       "history",
       "no deletion removes a site's last copy",
       new Edit(
-          "replication.shard.ReplicaRebuilder",
+          "replication.shard.RequiredSegments",
           "needed.hasBase() ? needed.getBase() : null",
           "null")),
   INSTALL_A_REQUIRED_SNAPSHOT_WITHOUT_THE_TAILS_SEGMENTS(

@@ -72,6 +72,11 @@ public final class SegmentedHistory implements History {
   }
 
   @Override
+  public boolean hasUnbuiltSegments() {
+    return storage.hasUnbuiltSegments();
+  }
+
+  @Override
   public Backlog getBacklog() {
     return storage.getBacklog();
   }

@@ -28,6 +28,9 @@ final class FetchServer {
   }
 
   void handleRequest(String requesterNode, Fetch fetch) {
+    if (fetch.hasCommittedPosition()) {
+      context.replicatedLog().recordCommittedPosition(fetch.getCommittedPosition());
+    }
     if (fetch.getIsProbe()) {
       sendStatus(requesterNode, fetch);
     } else if (requestsByNode.put(requesterNode, fetch) == null) {

@@ -98,6 +98,12 @@ final class Fetcher {
    */
   void fetchEntries(
       Supplier<List<String>> sourceNodes, boolean committedOnly, Consumer<Outcome> callback) {
+    fetchEntries(sourceNodes, Fetch.newBuilder().setCommittedOnly(committedOnly), callback);
+  }
+
+  /** As above, with the fields that are set in {@code options}. */
+  void fetchEntries(
+      Supplier<List<String>> sourceNodes, Fetch.Builder options, Consumer<Outcome> callback) {
     this.sourceNodes = sourceNodes;
     onOutcome = callback;
     stallTicks = 0;
@@ -106,11 +112,7 @@ final class Fetcher {
     if (!nodes.contains(sourceNode)) {
       sourceNode = nodes.getFirst();
     }
-    request =
-        Fetch.newBuilder()
-            .setRequestId(++requestId)
-            .setRequester(summarizeLog())
-            .setCommittedOnly(committedOnly);
+    request = options.setRequestId(++requestId).setRequester(summarizeLog());
     startAttempt(request);
   }
 

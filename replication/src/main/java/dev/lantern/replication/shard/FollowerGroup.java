@@ -449,7 +449,9 @@ final class FollowerGroup {
   private Append.Builder createAppend() {
     Append.Builder append =
         Append.newBuilder().setVersion(inSyncSet.getConfiguration().getVersion()).setRound(round);
-    append.addAllAdoptions(inSyncSet.listAdoptions());
+    append
+        .addAllAdoptions(inSyncSet.listAdoptions())
+        .setHasRetainedTail(inSyncSet.hasRetainedTail());
     if (historyIndexes != null) {
       append.setHistoryIndexes(historyIndexes);
     }

@@ -274,6 +274,7 @@ final class FollowerStream {
               .setStartIndex(context.log().getStart().getIndex())
               .setIsUrgent(isUrgent);
       Append.Builder append = appendFactory.get();
+      needed.setHasRetainedTail(append.getHasRetainedTail());
       if (append.hasBase()) {
         needed.setBase(
             mayRetainEarlierTail(append) ? LogPosition.getDefaultInstance() : append.getBase());

@@ -27,6 +27,9 @@ public interface History {
   /** Returns the sequence number from which the records are only in the hot table. */
   long getBuiltEnd();
 
+  /** Returns whether an applied entry has sealed a segment that has no file yet. */
+  boolean hasUnbuiltSegments();
+
   Backlog getBacklog();
 
   RemoteRanges getRemoteRanges();

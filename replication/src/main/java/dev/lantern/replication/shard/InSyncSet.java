@@ -104,6 +104,20 @@ final class InSyncSet {
     return requiresHistoryStatements;
   }
 
+  /** Returns whether the log replicas may hold a tail from before a site's retirement (R8). */
+  boolean hasRetainedTail() {
+    return configuration.hasRetainedTailEnd() || isRetiringBase();
+  }
+
+  /** Returns whether the next change removes the log replicas because a site is retired. */
+  private boolean isRetiringBase() {
+    return isOtherSiteRetired
+        && requiresHistoryStatements
+        && (configuration.hasBase()
+            || configuration.hasInitialBase()
+            || configuration.getAdoptSurvivors());
+  }
+
   /** Returns the installed base, or the one to propose with a set that has a log replica. */
   @Nullable LogPosition getBase() {
     return base;
@@ -258,6 +272,10 @@ final class InSyncSet {
             .addAllInSync(members);
     if (members.stream().anyMatch(this::isLogReplica)) {
       change.setBase(Objects.requireNonNull(base));
+    }
+    if (isRetiringBase()) {
+      change.setRetainedTailEnd(
+          context.log().getPositionAt(context.replicatedLog().getCommitIndex()));
     }
     if (configuration.getAdoptSurvivors()) {
       change.setAdoption(adoption);

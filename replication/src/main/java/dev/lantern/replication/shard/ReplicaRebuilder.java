@@ -1,6 +1,5 @@
 package dev.lantern.replication.shard;
 
-import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
@@ -59,6 +58,7 @@ final class ReplicaRebuilder {
 
   private final ShardContext context;
   private final Applier applier;
+  private final RequiredSegments requiredSegments;
   private final SnapshotFiles files;
   private final SnapshotSourceSelector sources;
   private final ProgressEstimator estimator = new ProgressEstimator();
@@ -76,7 +76,6 @@ final class ReplicaRebuilder {
 
   private long minIndex;
   private long leaderCommitIndex;
-  private @Nullable LogPosition leaderBase;
   private boolean isUrgent;
   private boolean isShortOfSpace;
   private boolean sourceLacksSegments;
@@ -94,7 +93,8 @@ final class ReplicaRebuilder {
   private long copiedBytes;
   private long totalBytes;
 
-  ReplicaRebuilder(ShardContext context, Applier applier) {
+  ReplicaRebuilder(ShardContext context, Applier applier, RequiredSegments requiredSegments) {
+    this.requiredSegments = requiredSegments;
     this.context = context;
     this.applier = applier;
     this.files = applier.getStateMachine().getSnapshotFiles();
@@ -118,7 +118,7 @@ final class ReplicaRebuilder {
       return;
     }
     isUrgent = needed.getIsUrgent();
-    leaderBase = needed.hasBase() ? needed.getBase() : null;
+    requiredSegments.recordSnapshotNeeded(needed);
     minIndex = Math.max(needed.getStartIndex(), context.log().getStart().getIndex());
     if (!isTransferring()) {
       copiedBytes = 0;
@@ -317,34 +317,10 @@ final class ReplicaRebuilder {
               .setRequestId(stateId)
               .setMinIndex(minIndex)
               .setSuspectFile(suspectFile);
-      if (needsTailSegments()) {
-        applier.findHistory().map(History::getBuiltEnd).ifPresent(request::setFirstSegmentSequence);
-        // Without the base, this replica is no copy of them, and a lost one must not stop its join.
-        request.setRequiresEverySegment(!applier.needsSnapshot() && holdsBase());
-      }
+      requiredSegments.addToRequest(request, configuration);
       context.sendSnapshotMessage(
           sources.getSource(), SnapshotMessage.newBuilder().setManifestRequest(request));
     }
-  }
-
-  /**
-   * A stale site's state and the log replicas' journal are the second copy of the tail (R4). An
-   * installation replaces that state, and a join lets the journal be trimmed.
-   */
-  private boolean needsTailSegments() {
-    Location site = context.getLocation(context.getSelf().getNode());
-    boolean isSiteAbsent =
-        configuration.getInSyncList().stream()
-            .noneMatch(member -> context.getLocation(member.getNode()) == site);
-    return context.log().getLastIndex() > 0 && (isSiteAbsent || holdsBase());
-  }
-
-  /** The leader's base waits for this store if the site's members lack segments (R8). */
-  private boolean holdsBase() {
-    return context.holdsBase(configuration)
-        || (leaderBase != null
-            && context.log().getLastIndex() > 0
-            && context.replicatedLog().includesPosition(leaderBase));
   }
 
   private void sendLease() {
@@ -421,7 +397,8 @@ final class ReplicaRebuilder {
    * other may be the last copy of the shard, unless a source has just offered a newer one.
    */
   private void discardStateIfUnneeded() {
-    if (applier.isSuspended() || (holdsBase() && !applier.needsSnapshot())) {
+    if (applier.isSuspended()
+        || (requiredSegments.holdsBase(configuration) && !applier.needsSnapshot())) {
       waitForSpace();
       return;
     }

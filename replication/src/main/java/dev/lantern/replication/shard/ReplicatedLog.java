@@ -138,6 +138,17 @@ final class ReplicatedLog {
     knownBase = LogPosition.getDefaultInstance();
   }
 
+  /** Advances the commit index as far as the committed {@code position} proves. */
+  void recordCommittedPosition(LogPosition position) {
+    LogPosition last = log.getLast();
+    if (log.containsPosition(position)) {
+      advanceCommitIndex(position.getIndex());
+    } else if (last.getTerm() == position.getTerm() && last.getIndex() < position.getIndex()) {
+      // One leader wrote both entries, so this log is a prefix of the committed one.
+      advanceCommitIndex(last.getIndex());
+    }
+  }
+
   void advanceCommitIndex(long index) {
     commitIndex = Math.max(commitIndex, index);
     applyThrough(commitIndex);

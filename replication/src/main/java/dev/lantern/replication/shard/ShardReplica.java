@@ -28,6 +28,7 @@ final class ShardReplica {
   private final Fetcher fetcher;
   private final FetchServer fetchServer;
   private final TailCopier tailCopier;
+  private final RetainedTailCopier retainedTailCopier;
   private final HistoryTransfers history;
   private final HistoryStatements statements;
   private final Set<String> sealingNodes = new HashSet<>();
@@ -59,8 +60,10 @@ final class ShardReplica {
     this.log = log;
     this.applier = stateMachine == null ? null : new Applier(log, stateMachine);
     this.context = new ShardContext(shard, loop, log, new ReplicatedLog(shard, log, applier));
-    this.snapshots = applier == null ? null : new SnapshotTransfers(context, applier);
     this.fetcher = new Fetcher(context);
+    this.retainedTailCopier = new RetainedTailCopier(context, fetcher);
+    this.snapshots =
+        applier == null ? null : new SnapshotTransfers(context, applier, retainedTailCopier);
     this.history =
         applier == null
             ? new TailArchiver(context, journal)
@@ -139,18 +142,7 @@ final class ShardReplica {
     fetcher.handleTick();
     role.handleTick();
     if (role instanceof Follower follower) {
-      boolean canApply = applier != null && !applier.isSuspended();
-      tailCopier.handleTick(
-          configuration,
-          follower.isBeforeLeaderStart()
-              || (canApply && (follower.isLeaderSilent() || follower.isCopyingTail())),
-          history.hasDeltaAhead(),
-          snapshots != null && snapshots.isWaitingForSegments());
-      if (snapshots != null && snapshots.isWaitingForSegments()) {
-        follower.resumeTailCopy();
-      } else if (view.getShardsCount() > 0 && tailCopier.isExhausted(configuration)) {
-        follower.abandonTailCopy();
-      }
+      copyTail(follower);
       startElectionIfAppointed();
     }
     if (snapshots != null) {
@@ -327,6 +319,27 @@ final class ShardReplica {
     }
   }
 
+  private void copyTail(Follower follower) {
+    boolean canApply = applier != null && !applier.isSuspended();
+    boolean needsSegments = snapshots != null && snapshots.isWaitingForSegments();
+    if (canApply && needsSegments && configuration.hasRetainedTailEnd()) {
+      retainedTailCopier.copyEntries(configuration.getRetainedTailEnd());
+      return;
+    }
+    retainedTailCopier.reset();
+    tailCopier.handleTick(
+        configuration,
+        follower.isBeforeLeaderStart()
+            || (canApply && (follower.isLeaderSilent() || follower.isCopyingTail())),
+        history.hasDeltaAhead(),
+        needsSegments);
+    if (needsSegments) {
+      follower.resumeTailCopy();
+    } else if (view.getShardsCount() > 0 && tailCopier.isExhausted(configuration)) {
+      follower.abandonTailCopy();
+    }
+  }
+
   /** The witnesses see a failed candidate, and start another term. */
   private void resignTerm() {
     if (role instanceof Leader leader && leader.isServing()) {
@@ -393,7 +406,10 @@ final class ShardReplica {
   }
 
   private boolean isHeldAtBothSites() {
-    return statements.isHeldAtBothSites(view, context.replicatedLog().getCommitIndex());
+    // A log replica that has restarted outside the set has no commit index.
+    long tailEndIndex = configuration.getRetainedTailEnd().getIndex();
+    return statements.isHeldAtBothSites(
+        view, Math.max(tailEndIndex, context.replicatedLog().getCommitIndex()));
   }
 
   private boolean isExcludedLogReplica() {
@@ -403,10 +419,7 @@ final class ShardReplica {
   /** A log replica keeps a tail with which it can rejoin, and with that tail its deltas (R8). */
   private void discardLogIfUnneeded() {
     if (isExcludedLogReplica()
-        && (!ClusterFormat.hasFormat5(view)
-            || !view.getRetiredSite().isEmpty()
-            || !canRejoinWithLog()
-            || isHeldAtBothSites())) {
+        && (!ClusterFormat.hasFormat5(view) || !canRejoinWithLog() || isHeldAtBothSites())) {
       discardLog();
     }
   }

@@ -16,10 +16,12 @@ final class SnapshotTransfers {
   private final ReplicaRebuilder rebuilder;
   private final SnapshotServer server;
 
-  SnapshotTransfers(ShardContext context, Applier applier) {
+  SnapshotTransfers(ShardContext context, Applier applier, RetainedTailCopier retainedTailCopier) {
     this.context = context;
     this.applier = applier;
-    this.rebuilder = new ReplicaRebuilder(context, applier);
+    this.rebuilder =
+        new ReplicaRebuilder(
+            context, applier, new RequiredSegments(context, applier, retainedTailCopier));
     this.server = new SnapshotServer(context, applier);
   }
 

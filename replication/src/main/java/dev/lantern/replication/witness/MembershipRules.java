@@ -48,6 +48,11 @@ final class MembershipRules {
       if (change.hasAdoption()) {
         next.addAdoptions(change.getAdoption());
       }
+      if (change.hasRetainedTailEnd()) {
+        next.setRetainedTailEnd(change.getRetainedTailEnd());
+      } else if (change.hasBase() || change.hasAdoption()) {
+        next.clearRetainedTailEnd();
+      }
       if (hasTwoPaths(current, change)) {
         next.setInstalledSite(getLeaderSite(current).getLabel()).setInitialBase(change.getBase());
       } else if (change.hasBase()) {

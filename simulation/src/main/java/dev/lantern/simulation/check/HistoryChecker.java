@@ -14,6 +14,7 @@ import dev.lantern.replication.segment.SegmentedHistory;
 import dev.lantern.replication.segment.SegmentedStorage;
 import dev.lantern.replication.shard.StateMachine;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class HistoryChecker {
   private final Map<Integer, Long> tailBasesByShard = new HashMap<>();
   private final Map<SiteShard, Damage> damages = new HashMap<>();
   private final Set<Copy> recoverableCopies = new HashSet<>();
+  private final Set<Location> checkedSites = EnumSet.of(Location.A, Location.B);
   private NodeReport lastReport = NodeReport.getDefaultInstance();
   private boolean isWaived;
 
@@ -75,7 +77,7 @@ public final class HistoryChecker {
 
   /**
    * Checks the disks at each report of a store or log replica, and so after any deletion on it. R8
-   * does not apply below format 5, or once a site is retired.
+   * does not apply below format 5, or to a site that has been retired.
    */
   public void observeMessage(Message message) {
     if (message instanceof NodeReport report && report.hasStore() && !report.equals(lastReport)) {
@@ -83,9 +85,10 @@ public final class HistoryChecker {
       lastReport = report;
       checkCopies();
     } else if (message instanceof ViewUpdate update) {
-      isWaived |=
-          !ClusterFormat.hasFormat5(update.getView())
-              || !update.getView().getRetiredSite().isEmpty();
+      isWaived |= !ClusterFormat.hasFormat5(update.getView());
+      if (!update.getView().getRetiredSite().isEmpty()) {
+        checkedSites.remove(Location.parseSite(update.getView().getRetiredSite()));
+      }
       update
           .getView()
           .getShardsList()
@@ -118,10 +121,8 @@ public final class HistoryChecker {
   /** Throws if a site can no longer recover a segment that it could at the previous call. */
   private void checkCopies() {
     if (!isWaived) {
-      sealsByShard.forEach((shard, seals) -> {
-        checkSite(Location.A, shard, seals);
-        checkSite(Location.B, shard, seals);
-      });
+      sealsByShard.forEach(
+          (shard, seals) -> checkedSites.forEach(site -> checkSite(site, shard, seals)));
     }
   }
 
