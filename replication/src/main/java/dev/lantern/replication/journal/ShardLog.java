@@ -203,13 +203,18 @@ public final class ShardLog {
     });
   }
 
+  /** Returns whether the entries from {@code fromIndex} on can be read without the disk. */
+  public boolean isInMemory(long fromIndex) {
+    return fromIndex >= firstCachedIndex;
+  }
+
   /**
    * Reads a bounded prefix of the encoded entries {@code fromIndex} through {@code toIndex}. {@code
    * onRead} runs within this call if they are in memory. Its list is empty if the log was rewound
    * or trimmed during a read from disk.
    */
   public void readEntries(long fromIndex, long toIndex, Consumer<List<ByteString>> onRead) {
-    if (fromIndex >= firstCachedIndex) {
+    if (isInMemory(fromIndex)) {
       List<ByteString> entries = new ArrayList<>();
       long byteCount = 0;
       for (long i = fromIndex; i <= toIndex && byteCount < MAX_READ_BYTES; i++) {

@@ -8,9 +8,11 @@ import dev.lantern.replication.proto.FetchResult;
 import dev.lantern.replication.proto.FetchStatus;
 import dev.lantern.replication.proto.ShardMessage;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
 
 /** Answers other replicas' {@link Fetcher}s, with at most one read of the disk for each. */
@@ -18,8 +20,11 @@ final class FetchServer {
   private final ShardContext context;
   private final LongFunction<Optional<Delta>> deltaFinder;
 
-  /** The newest request of each node for which a read is in progress. */
+  /** The newest request of each node, until it is answered. */
   private final Map<String, Fetch> requestsByNode = new HashMap<>();
+
+  /** The nodes for which a read of the disk is in progress, perhaps for an earlier request. */
+  private final Set<String> readingNodes = new HashSet<>();
 
   /** {@code deltaFinder} yields the first delta that ends after an index. */
   FetchServer(ShardContext context, LongFunction<Optional<Delta>> deltaFinder) {
@@ -33,7 +38,8 @@ final class FetchServer {
     }
     if (fetch.getIsProbe()) {
       sendStatus(requesterNode, fetch);
-    } else if (requestsByNode.put(requesterNode, fetch) == null) {
+    } else {
+      requestsByNode.put(requesterNode, fetch);
       startRead(requesterNode, fetch);
     }
   }
@@ -62,6 +68,11 @@ final class FetchServer {
       sendResult(requesterNode, range);
       return;
     }
+    // A node that has skipped to entries in memory must not wait for the read that it gave up.
+    boolean needsDisk = !log.isInMemory(previousIndex + 1);
+    if (needsDisk && !readingNodes.add(requesterNode)) {
+      return;
+    }
     Optional<Delta> delta =
         fetch.getMaySkip() ? deltaFinder.apply(previousIndex + 1) : Optional.empty();
     if (delta.isPresent()) {
@@ -70,7 +81,12 @@ final class FetchServer {
     log.readEntries(
         previousIndex + 1,
         toIndex,
-        entries -> finishRead(requesterNode, range.addAllEntries(entries)));
+        entries -> {
+          if (needsDisk) {
+            readingNodes.remove(requesterNode);
+          }
+          finishRead(requesterNode, range.addAllEntries(entries));
+        });
   }
 
   private long getLastRequestedIndex(Fetch fetch) {
@@ -94,7 +110,10 @@ final class FetchServer {
    * empty if the log was rewound or trimmed during the read.
    */
   private void finishRead(String requesterNode, EntryRange.Builder range) {
-    Fetch newest = Objects.requireNonNull(requestsByNode.get(requesterNode));
+    Fetch newest = requestsByNode.get(requesterNode);
+    if (newest == null) {
+      return;
+    }
     long previousIndex = range.getPrevious().getIndex();
     if (range.getEntriesCount() > 0
         && previousIndex == findPreviousIndex(newest)
