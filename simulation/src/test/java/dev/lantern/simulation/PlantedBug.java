@@ -143,10 +143,12 @@ enum PlantedBug {
           client.acquirerPort.send(call.build(), () -> transactionId != 0, _ -> {});
           """)),
 
+  /** The deletion also erases the cards' content, for which the gateway refuses them. */
   KEEP_THE_CARDS_OF_A_DELETED_CUSTOMER(
       "customers",
       "a detached card never pays",
-      new Edit("payments.customer.CustomerTable", "cardKeys.forEach(storage::deleteEntry);", "")),
+      new Edit("payments.customer.CustomerTable", "cardKeys.forEach(storage::deleteEntry);", ""),
+      new Edit("gateway.api.CardResolver", "if (card.getMethod().getIsRedacted()) {", "if (false) {")),
   IGNORE_PENDING_SAVES(
       "customers",
       "a saved card (is listed|pays)",
