@@ -1,7 +1,7 @@
 # Design journal
 
 Each file records one decision: the problem, the options with their numbers, and what failed. Its figures are those of its own time;
-[Performance](../docs/performance.md) has the current ones. [Status](status.md) has each target's state and the open leads, and
+[Performance](../docs/performance.md) has the current ones. [Status](status.md) has the state of each target and bug, [Leads](leads.md) what is untried, and
 [bugs/](bugs/README.md) has one file for each bug. All reviews and tests by hand were model-run.
 
 ## Decisions

@@ -1,6 +1,6 @@
 # Status
 
-The state of each target of release 0.4.0, and the open bugs and leads. [Performance](../docs/performance.md) has the current figures with their methods.
+The state of each target as measured for release 0.4.0, and [of each bug](#bugs) since then. [Performance](../docs/performance.md) has the current figures with their methods.
 All tests and reviews were model-run. "Simulated" means the deterministic simulator or simulated time, not real processes.
 
 ## Incidents
@@ -57,31 +57,7 @@ whose hosts stole more time, and whose ledger could not be verified because of a
 | Code | Leader-only state; the review's renames | **Not done** |
 | CI | 25 minutes | **Missed:** 36 minutes. It fails when the host steals half of the time; `ClusterGate` and the proxy's fix have not met that together. In the last whole run one test failed, `DiskRecoveryIT`, by a move to a standby that had just restarted. That rule is fixed, after which only the witness and simulator tests ran in full |
 
-## Open bugs and leads, worst first
-
-[Known issues](../docs/known-issues.md) has every open defect.
-
-**Lost data or wrong money**
-
-1. A stale site can join without a second copy of some segments, if an empty store joins first and the other installs a snapshot. By reading; three related cases were shown and fixed.
-2. After `rebuild-witnesses` with a rebuilt journal, the latest approvals can exist at one site only.
-3. At a single-message host, a duplicate settles if its sale is undecided at the cutoff. A host that ignores its age limit can pay a refund twice (1.8).
-4. After a restore, an operator can void a deferred refund that succeeded (F26). Without an archiver that keeps up, a restore loses detachments, redactions and changes of bank accounts.
-5. A charge that was ended with `mark-failed` can still be refunded. A card can pay without its CVC after a decline other than `incorrect_cvc`.
-6. **A promise fails:** at an acquirer without a list, duplicates are voided after the close. None settles.
-   `node audit/run.js --dir D --rate 200 --episodes duplicates-at-takeover -- --acquirer-lag-scale 0.1` shows it.
-
-**Outages**
-
-1. The stale standby at full size. Find what fills its deltas, why leaders that are downloading are replaced after 1.4 s, and why log replicas left in-sync sets during the absence.
-2. Under a retry storm the edges refuse first requests with the retries, because they cannot tell them apart.
-3. If every log replica loses its disk within seconds of a skip, payments stop until an operator stops the site. About one `stale` schedule in 1,400 hits it, so a change of seeds can fail `bin/test`.
-4. With `spread`, a witness that restarts while a location is lost stops payments. [Two small fixes were unsafe](witness-layouts.md).
-5. A shard has no leader while a pending operation's segment has no reachable copy. A site that barely runs costs more than a dead one.
-6. A slow site voided 1,775 payments in one run on one machine, which nobody examined. A lagging edge takes most gateways for slow ones. A node probes each silent peer ten times a second, without a backoff.
-7. With direct connections, two stops of 0.3.0 gateways reset 28 calls during the audit's upgrade. The cause was not isolated.
-
-**Tests**
+## Weak tests
 
 - [The review of changed tests](review-changed-tests.md) lists those that are weaker than before. Three adapted scripts pass without reaching their fault. No second model read `ClusterGate` or `AcceptQueue`.
 - Only simulated: withheld funds, a won dispute's loss, and `UndecidedLines`, whose cost under a large backlog is unmeasured.
@@ -89,3 +65,118 @@ whose hosts stole more time, and whose ledger could not be verified because of a
 - The reviews have more: [the last fixes](review-0.4.0-fixes.md), [cold history](review-cold-history.md), [payouts](review-payouts-and-disputes.md), [erasure](review-erasure.md), [relay](review-relay.md), [segments](review-segments.md),
   [two-step payments](review-two-step-and-customers.md), [witnesses and settlement](review-witnesses-and-settlement.md), [commit rule](review-commit-rule.md),
   [checkout](review-checkout-and-settlement.md), [edge](review-edge-and-batching.md).
+
+## Bugs
+
+The ids are those of the list of bugs at 8fed896c. Each fixed bug has a file in [bugs/](bugs/README.md), the [README](../README.md#known-issues) has a line for each open one, and [Leads](leads.md) has what nobody had time to show.
+"Script" means that its reproduction passed once on real processes. **No fix's effect on throughput, rebuild time or disk use has been measured.**
+
+### Fixed
+
+| Id | Seen | Cost |
+| --- | --- | --- |
+| F101 | Script | A moved replica stays until both sites are whole, and below format 5 until the upgrade ends |
+| F102 | Script. From format 5. Three narrow cases remain, by reading | The journal is held, up to the tail quota and then with refusals, while a site's members lack segments and another of its replicas is down. A log replica can need twice the quota |
+| F103 | Script | A listing every ten minutes. Nothing is evicted during a cold outage |
+| F104 | Script. Not for journals that 0.4.0 rebuilt | Such a cluster waits for the standby or `retire-site` |
+| F105 | Script | `--once` reads the whole archive, and a running archiver does for a tenth of the time |
+| F106 | Simulated | `--wait-healthy` waits for every segment |
+| F107 | Simulated | An operator must rebuild the replica |
+| F111 | Both scripts | One scan of the exceptions in each term, while a batch is unmatched |
+| F112 | Script | One inquiry for each acknowledged void of a refund |
+| F113 | Script. Not for PaymentIntents of 0.4.0 | About 5 bytes for a payment with a card option |
+| F114 | Script | The header gets 400 |
+| F115 | Script | Files with a heading that resembles a column are refused |
+| F116 | Both scripts | One read of the past returns after the upgrade |
+| F117 | Script. From format 5 | None |
+| F121 | At 4,800 sales/s to one host, and with a full queue. **Not run at 36,000/s** | 503 if the only host's queue is full |
+| F124 | Refunds on real processes; the short settlement simulated | A refund of a doubtful charge waits for the host or an operator |
+| F131 | Script | A request for a missing record gets its 503 only at the timeout |
+| F132 | Script | An abandoned expiry waits for the next pass |
+| F133, F140, F141 | Scripts | None worth naming |
+| F151 | Script | Up to two more commits for a card's redaction |
+| F152 | Three scripts. Some cards of 0.4.0 remain | One read of the whole history after the upgrade |
+| F153 | Script | One commit before a verification |
+| F154 | Script. Redacting a PaymentIntent still erases the unattached card that it brought | 503 for such a job until format 5 |
+| F155 | Script. Not after an outcome that nobody read for 30 minutes | One more round trip to store a card with a CVC, and 503 while the vault is unreachable |
+| F156 | Script | One more read of each shard |
+| F158 | Script | More apostrophes |
+| F173 | In Chromium | None |
+| F182 | Simulated. From format 5. **The benchmark was not repeated** | An excluded log replica keeps its tail |
+| F183 | Simulated. Not for "makes no progress". **The benchmark was not repeated** | A hung installation delays the next candidate by 10 s |
+
+### Open
+
+Each named class has an expected failure for the bug.
+
+| Id | Test | Note |
+| --- | --- | --- |
+| F100 | `ReplicationDefectTest` |  |
+| F108 | `HistoryDefectTest` | Deleted objects are fixed |
+| F109 | `ReplicationDefectTest`; only a part |  |
+| F110 | `TrialRestoreDefectTest`, `SharedBucketDefectTest` |  |
+| F118 | `SettlementDefectTest` |  |
+| F119 | `SettlementDefectTest` |  |
+| F120 | `BankFileDefectTest`, `PayoutDefectTest` |  |
+| F122 | `AdoptionTest`, `PayoutDefectTest`; only a part |  |
+| F123 | `SettlementDefectTest`, `MerchantRegistryTest` |  |
+| F125 | `SettlementDefectTest`; only a part |  |
+| F126 | `PayoutDefectTest`, `SettlementDefectTest`; only a part |  |
+| F127 | `IsoHostDefectTest`; only a part |  |
+| F128 | **None** | The right behavior needs a design |
+| F129 | `ClaimExpiryDefectTest`; only a part |  |
+| F130 | **None** | The failing refund is fixed; the unsent void is open |
+| F134 | `TakeoverDefectTest` |  |
+| F135 | `TakeoverDefectTest` |  |
+| F136 | `TakeoverDefectTest`, `ReplicationDefectTest` |  |
+| F137 | `RetentionDefectTest` |  |
+| F138 | `SettlementDefectTest`, `PagedReadDefectTest` |  |
+| F139 | `SendWindowDefectTest`; only a part | Captures of sales are fixed |
+| F142 | `HistoryDefectTest` |  |
+| F143 | `WitnessMembershipDefectTest` |  |
+| F144 | `HistoryDefectTest`; only a part | Two of its three parts did not show |
+| F145 | `ReplicationDefectTest` |  |
+| F146 | `ReplicationDefectTest`, `SlowLogReplicaTest` |  |
+| F147 | `ColdStorageDefectTest`, `PayoutDefectTest`; only a part |  |
+| F148 | `TakeoverDefectTest` | The download is fixed |
+| F149 | `IsoHostDefectTest` |  |
+| F150 | **None** | Did not show with the model edge |
+| F157 | `PermissionDefectTest`, `MerchantApiDefectTest` |  |
+| F159 | `ColdStorageDefectTest` |  |
+| F160 | `MerchantApiDefectTest` |  |
+| F161 | `MerchantApiDefectTest` |  |
+| F162 | `MerchantApiDefectTest` |  |
+| F163 | `MerchantApiDefectTest` |  |
+| F164 | `IsolatedWatchDefectTest` |  |
+| F165 | `PayoutDefectTest` | The import is fixed |
+| F166 | `PermissionDefectTest` |  |
+| F167 | `ClockQuorumTest`; only a part | Earlier revisions are fixed |
+| F168 | `PermissionDefectTest`; only a part |  |
+| F169 | `HalfCloseDefectTest` |  |
+| F170 | `SettlementDefectTest` | Confirmed: 33.7 s apart |
+| F171 | `ReplicationDefectTest` |  |
+| F172 | `TimelineDefectTest`; only a part |  |
+| F181 | `HistoryDefectTest`; only a part |  |
+| F184 | `IndexFiltersDefectTest` |  |
+| F185 | `HandshakeQueueTest`; only a part |  |
+| F186 | `ReplicationDefectTest` |  |
+| F187 | `FilteredListDefectTest`; only a part |  |
+| F188 | **None** | Needs saturated CPUs |
+| F189 | **None** | Needs over 100,000 requests/s |
+| F196 | `CheckoutCountDefectTest`; only a part |  |
+| F197 | `CurrenciesTest`, `ClockQuorumTest`, `PeerTrustManagerTest`, `RefusedInquiryTest`, `RefusedBatchTest`, `HandshakeQueueTest` | Not yet tried |
+| F191, F192, F193, F194, F195 | None | Documents, checks and tests. Not begun, except for the README's stale-standby figure and the `history` schedules |
+
+No listed bug has turned out not to be one.
+
+### Found since
+
+Three model-run testers on 8fed896c found 11 bugs, and others then tried to break the fixes.
+
+| Bug | State |
+| --- | --- |
+| [A stopped archiver resumed and deleted lost approvals](bugs/bug-stopped-archiver-resumes.md) | Fixed; script |
+| [A candidate waited for an abandoned read](bugs/bug-fetch-waits-for-abandoned-read.md) | Fixed; simulated |
+| [A recreated merchant is paid twice](bugs/bug-recreated-merchant.md), [a dialect cannot read the host's clock](bugs/bug-dialect-host-clock.md) | **Open: wrong money** |
+| [A half-replaced witness](bugs/bug-half-replaced-witness.md), [an old list of witnesses](bugs/bug-old-witness-list.md), [a settled stray](bugs/bug-settled-stray.md), [a slow relay](bugs/bug-slow-relay.md), [moves after a restart](bugs/bug-restarted-witness-move-interval.md) | Open |
+| [Nested updates](bugs/bug-nested-update.md), [an import on a full disk](bugs/bug-import-full-disk.md), [spreadsheet errors](bugs/bug-spreadsheet-errors.md) | Open |
