@@ -148,7 +148,8 @@ enum PlantedBug {
       "customers",
       "a detached card never pays",
       new Edit("payments.customer.CustomerTable", "cardKeys.forEach(storage::deleteEntry);", ""),
-      new Edit("gateway.api.CardResolver", "if (card.getMethod().getIsRedacted()) {", "if (false) {")),
+      new Edit(
+          "gateway.api.CardResolver", "if (card.getMethod().getIsRedacted()) {", "if (false) {")),
   IGNORE_PENDING_SAVES(
       "customers",
       "a saved card (is listed|pays)",
