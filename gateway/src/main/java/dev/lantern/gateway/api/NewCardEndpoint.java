@@ -7,6 +7,7 @@ import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.validation.CardParameters;
 import dev.lantern.payments.merchants.Merchant;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** {@code POST /v1/payment_methods}, which stores a card that belongs to no customer yet. */
 final class NewCardEndpoint {
@@ -52,10 +53,19 @@ final class NewCardEndpoint {
         .calls()
         .continueRequest(
             submission,
-            services
-                .resolver()
-                .resolveCard(submission.call().getMerchant(), id, 0, /* isConfirmed= */ true),
+            readOriginal(submission.call().getMerchant(), id),
             original -> storeCard(submission, original.method()));
+  }
+
+  /** Includes a kept CVC, so that the copy's first payment carries it too. */
+  private CompletableFuture<CardResolver.UsableCard> readOriginal(Merchant merchant, ObjectId id) {
+    return services
+        .resolver()
+        .resolveCard(merchant, id, 0, /* isConfirmed= */ true)
+        .thenCompose(card ->
+            cvcs.mayHaveCvc(card.method().details())
+                ? cvcs.findCvc(merchant, card.method().details()).thenApply(card::withCvc)
+                : CompletableFuture.completedFuture(card));
   }
 
   private void storeCard(OperationRequest submission, CardParameters method) {

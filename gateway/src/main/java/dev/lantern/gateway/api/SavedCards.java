@@ -247,12 +247,9 @@ final class SavedCards {
     if (consent == null || consent.customerReference() != customerReference) {
       return dismissSave(merchant, customerReference, anyRepetition);
     }
-    return findHolder(merchant, consent.cardReference())
+    return findCardToAttach(merchant, consent, request)
         .thenCompose(holder -> {
-          // A restore can have lost the card or its binding, and a redaction its number.
-          if (holder.isEmpty()
-              || !cards.hasNumber(holder.get())
-              || holder.get().ownerReference() != customerReference) {
+          if (holder.isEmpty()) {
             return dismissSave(merchant, customerReference, anyRepetition);
           }
           Operation.Builder attachment =
@@ -269,6 +266,24 @@ final class SavedCards {
                   CustomerStore.ignoreConflict(CompletableFuture.failedFuture(failure))
                       .thenCompose(_ -> dismissSave(merchant, customerReference, anyRepetition)));
         });
+  }
+
+  /**
+   * A restore can have lost the card or its binding, and a redaction its number. If only the number
+   * is erased, as by the decline of a concurrent attempt, the approved payment supplies its own.
+   */
+  private CompletableFuture<Optional<StoredCards.StoredCard>> findCardToAttach(
+      Merchant merchant, Consent consent, Operation request) {
+    return findHolder(merchant, consent.cardReference())
+        .thenApply(holder ->
+            holder.filter(card ->
+                card.ownerReference() == consent.customerReference()
+                    && !card.method().getIsRedacted()))
+        .thenCompose(holder ->
+            holder.isPresent() && holder.get().isErased() && request.getSavesCard()
+                ? findHolder(merchant, request.getReference())
+                : CompletableFuture.completedFuture(holder))
+        .thenApply(holder -> holder.filter(cards::hasNumber));
   }
 
   /** A cardholder's agreement to save a card, which the issuer has approved. */

@@ -3,8 +3,6 @@ package dev.lantern.gateway.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
-import dev.lantern.common.Json;
 import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.objects.ObjectFields;
 import dev.lantern.gateway.objects.PaymentMethodIds;
@@ -12,109 +10,31 @@ import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
+import dev.lantern.payments.client.SendCondition;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.erasure.RepairPlanner;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.PublishableKeys;
 import dev.lantern.payments.merchants.proto.MerchantOptions;
-import dev.lantern.payments.operation.CustomerChanges;
-import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.CustomerChange;
-import dev.lantern.payments.proto.CustomerRecords;
 import dev.lantern.payments.proto.EraseData;
-import dev.lantern.payments.proto.EraseDataResponse;
-import dev.lantern.payments.proto.FindCvc;
 import dev.lantern.payments.proto.FindOperationResponse;
-import dev.lantern.payments.proto.KeepCvc;
-import dev.lantern.payments.proto.KeptCvc;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
-import dev.lantern.payments.proto.ReadCustomer;
 import dev.lantern.payments.proto.Rejection;
-import dev.lantern.payments.proto.WatchOperation;
-import dev.lantern.payments.proto.WatchOperationResponse;
-import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** When a stored card may pay or be attached. By default the issuer declines a verification. */
-final class StoredCardUseTest {
-  private static final String PAYMENTS = "/v1/payment_intents";
-  private static final String METHODS = "/v1/payment_methods";
-  private static final String SETUPS = "/v1/setup_intents";
-  private static final String JOBS = "/v1/privacy/redaction_jobs";
-  private static final String SALE = "amount=900&currency=usd&confirm=true";
-  private static final String NUMBER = "4242424242424242";
-  private static final String CARD =
-      "card[exp_month]=12&card[exp_year]=2049&card[number]=" + NUMBER;
-  private static final String CARD_WITH_CVC = CARD + "&card[cvc]=123";
-  private static final String CARD_DATA =
-      "&payment_method_data[type]=card&"
-          + CARD_WITH_CVC.replace("card[", "payment_method_data[card][");
-  private static final String UNEXPECTED_STATE = "payment_method_unexpected_state";
-
-  private final SimulatedWorld world = new SimulatedWorld(1);
-  private final SimulatedGateway gateway = SimulatedGateway.startSingleGateway(world);
-  private final Map<Long, ByteString> cvcsByHash = new HashMap<>();
-  private final Map<Long, Operation> changesByObject = new HashMap<>();
-  private final List<EraseData> erasures = new ArrayList<>();
-  private Outcome paymentOutcome = Outcome.APPROVED;
-  private boolean isVaultReachable = true;
-  private long redactedCardReference;
-  private int keyCount;
-  private long sequence;
-
-  StoredCardUseTest() {
-    gateway.submissionHandler = this::commitOperation;
-    gateway.rpc.registerHandler(
-        1,
-        KeepCvc.getDefaultInstance(),
-        (request, responder) -> {
-          if (isVaultReachable) {
-            cvcsByHash.put(request.getCardHash(), request.getEncryptedCvc());
-            responder.accept(KeptCvc.getDefaultInstance());
-          }
-        });
-    gateway.rpc.registerHandler(
-        1,
-        FindCvc.getDefaultInstance(),
-        (query, responder) -> {
-          if (isVaultReachable) {
-            ByteString cvc = cvcsByHash.getOrDefault(query.getCardHash(), ByteString.EMPTY);
-            responder.accept(KeptCvc.newBuilder().setEncryptedCvc(cvc).build());
-          }
-        });
-    registerHandler(
-        EraseData.getDefaultInstance(),
-        request -> {
-          erasures.add(request);
-          return EraseDataResponse.getDefaultInstance();
-        });
-    registerHandler(
-        WatchOperation.getDefaultInstance(), _ -> WatchOperationResponse.getDefaultInstance());
-    registerHandler(
-        ReadCustomer.getDefaultInstance(),
-        query ->
-            CustomerRecords.newBuilder()
-                .setIsCardRedacted(query.getReference() == redactedCardReference)
-                .setObject(
-                    changesByObject.getOrDefault(
-                        query.getReference(), Operation.getDefaultInstance()))
-                .build());
-  }
-
+/** When a stored card may pay or be attached. */
+final class StoredCardUseTest extends StoredCardTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesToAttachTheRedactedCardOfAPayment(boolean isPaymentRedacted) {
@@ -337,97 +257,50 @@ final class StoredCardUseTest {
     assertThat(getErrorCode(sendPayment(cardId))).isEqualTo(UNEXPECTED_STATE);
   }
 
-  private void assertThatCardIsErased(String cardId) {
-    assertThat(erasures).map(EraseData::getTarget).containsExactly(EraseData.Target.CARD_NUMBER);
-    assertThat(cvcsByHash.values()).allMatch(cvc -> cvc.size() <= 1);
-    // The shard has not applied the erasure.
-    assertThat(getErrorCode(sendPayment(cardId))).isEqualTo(UNEXPECTED_STATE);
+  @Test
+  void theCopyOfACardCarriesItsCvc() {
+    sendPayment(storeCard("payment_method=" + storeCard(CARD_WITH_CVC)));
+
+    assertThat(gateway.submittedCard.getCvc()).isEqualTo("123");
   }
 
-  private void redactCard(String cardId) {
-    String jobId = sendPost(JOBS, "objects[payment_methods][]=" + cardId).path("id").asString("");
-    sendPost(JOBS + "/" + jobId + "/run", "");
-  }
-
-  private String createPaymentWithCard() {
-    return sendPost(PAYMENTS, SALE + CARD_DATA + "&setup_future_usage=off_session")
-        .get("payment_method")
-        .asString();
-  }
-
-  private String createCustomer() {
-    return sendPost("/v1/customers", "").get("id").asString();
-  }
-
-  private String storeCard(String form) {
-    return sendPost(METHODS, form).get("id").asString();
-  }
-
-  private JsonNode sendPayment(String cardId) {
-    return sendPost(PAYMENTS, SALE + "&payment_method=" + cardId);
-  }
-
-  private void reportPaymentResult() {
-    gateway.submittedCondition.handleResult(
-        createResult(getLatestRecord().getView().getOperation()));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anApprovedPaymentSavesACardWithoutANumberUnlessThatIsRedacted(boolean isRedacted) {
+    String cardId = storeCard(CARD_WITH_CVC);
+    long cardReference = getLatestReference();
+    List<SendCondition> conditions = new ArrayList<>();
+    gateway.submissionHandler =
+        request -> {
+          if (request.getSavesCard()) {
+            conditions.add(gateway.submittedCondition);
+          }
+          return commitOperation(request);
+        };
+    sendPayment(cardId + "&setup_future_usage=off_session&customer=" + createCustomer());
+    Operation payment =
+        gateway.responsesByReference.values().stream()
+            .map(found -> found.getView().getOperation())
+            .filter(Operation::getSavesCard)
+            .findAny()
+            .orElseThrow();
+    conditions.getFirst().awaitDecision(_ -> {});
     world.runFor(TimeUnit.SECONDS.toNanos(1));
-  }
+    FindOperationResponse.Builder card =
+        Objects.requireNonNull(gateway.responsesByReference.get(cardReference)).toBuilder();
+    Operation.Builder holder = card.getViewBuilder().getOperationBuilder().clearEncryptedCard();
+    ObjectDetails.Builder details = ObjectFields.parseDetails(holder.getDetails()).toBuilder();
+    details.getPaymentMethodBuilder().setIsRedacted(isRedacted);
+    holder.setDetails(details.build().toByteString());
+    gateway.responsesByReference.put(cardReference, card.build());
 
-  private JsonNode sendPost(String path, String form) {
-    gateway.idempotencyKey = "key" + keyCount++;
-    gateway.sendPost(path, form);
-    return awaitBody();
-  }
+    conditions.getFirst().handleResult(createResult(payment));
+    world.runFor(TimeUnit.SECONDS.toNanos(1));
 
-  private JsonNode awaitBody() {
-    world.runFor(TimeUnit.SECONDS.toNanos(20));
-    return Json.MAPPER.readTree(gateway.responses.getLast().getBody());
-  }
-
-  private static String getErrorCode(JsonNode body) {
-    return body.at("/error/code").asString("");
-  }
-
-  private long getLatestReference() {
-    return References.createReference(1, sequence);
-  }
-
-  private FindOperationResponse getLatestRecord() {
-    return Objects.requireNonNull(gateway.responsesByReference.get(getLatestReference()));
-  }
-
-  private <M extends Message> void registerHandler(M prototype, Function<M, Message> handler) {
-    gateway.rpc.registerHandler(
-        1, prototype, (request, responder) -> responder.accept(handler.apply(request)));
-  }
-
-  private SubmissionResult commitOperation(Operation request) {
-    sequence++;
-    Operation operation =
-        request.toBuilder()
-            .setReference(getLatestReference())
-            .setCreatedAtMs(gateway.process.getWallClockMillis())
-            .setOutcome(Operations.isPayment(request.getKind()) ? paymentOutcome : Outcome.APPROVED)
-            .build();
-    gateway.responsesByReference.put(
-        operation.getReference(),
-        FindOperationResponse.newBuilder().setView(Operations.createView(operation)).build());
-    if (CustomerChanges.hasType(operation, CustomerChange.Type.CARD_BOUND)) {
-      gateway.responsesByReference.computeIfPresent(
-          operation.getPaymentReference(),
-          (_, card) ->
-              card.toBuilder()
-                  .setCardOwnerReference(operation.getCustomerChange().getCustomerReference())
-                  .build());
-    } else if (operation.getKind() == OperationKind.CUSTOMER_CHANGE) {
-      changesByObject.put(CustomerChanges.getObjectReference(operation), operation);
-    }
-    return createResult(operation);
-  }
-
-  private static SubmissionResult createResult(Operation operation) {
-    return operation.getOutcome() == Outcome.PENDING
-        ? new SubmissionResult.Pending(Operations.createView(operation))
-        : new SubmissionResult.Completed(Operations.createView(operation), false, 0);
+    CustomerChange change = gateway.submissions.getLast().getCustomerChange();
+    assertThat(change.getType())
+        .isEqualTo(
+            isRedacted ? CustomerChange.Type.SAVE_DISMISSED : CustomerChange.Type.CARD_ATTACHED);
+    assertThat(change.getCardReference()).isEqualTo(isRedacted ? 0 : cardReference);
   }
 }

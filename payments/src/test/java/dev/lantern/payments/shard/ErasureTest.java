@@ -3,6 +3,7 @@ package dev.lantern.payments.shard;
 import static dev.lantern.payments.shard.SimulatedShards.MERCHANT;
 import static dev.lantern.payments.shard.SimulatedShards.STORES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ErasureTest {
   private static final ByteString CARD = ByteString.copyFromUtf8("card-ciphertext");
@@ -370,6 +373,25 @@ class ErasureTest {
   }
 
   /** A new term starts with a pass. */
+  @Test
+  @ExpectedToFail(
+      value = "F152: a shard keeps no record of a deletion, unlike a redaction",
+      withExceptions = MultipleFailuresError.class)
+  void erasesTheNumberOfACardThatIsBoundDuringItsCustomersDeletion() {
+    Operation customer = createCustomer();
+    Operation card = submit(createPayment(OperationKind.PAYMENT_METHOD, 0));
+    eraseData(MERCHANT, Target.CUSTOMER_CARD_NUMBERS, customer.getReference());
+    bindCard(card, customer);
+    submitChange(
+        customer.getReference(),
+        CustomerChange.newBuilder()
+            .setType(Type.CUSTOMER_DELETED)
+            .setPreviousReference(customer.getReference()));
+    advanceToDay(1);
+
+    assertAll(() -> assertThat(read(card).getEncryptedCard()).isEmpty());
+  }
+
   private void advanceToDay(int day) {
     cluster.changeLeaders("a-store", true);
     cluster.advanceLeaderClock(TimeUnit.DAYS.toMillis(day));
