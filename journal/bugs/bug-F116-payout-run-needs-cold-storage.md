@@ -9,7 +9,7 @@
 **Fix.** A request for returns takes their references from the payout table, and loads no other record.
 If a return's own record is unreadable while its shard answers, the run carries only that merchant forward, and the next run repeats the repair.
 
-**Tests.** `ReturnedAccountTest.paysWithoutTheSegmentOfAnEarlierPayout` and `carriesForwardOnlyTheMerchantWhoseReturnIsUnreadable`. Both fail without the fix.
+**Tests.** `ReturnedAccountTest.paysWithoutTheSegmentOfAnEarlierPayout` and `carriesForwardOnlyTheMerchantWhoseReturnIsUnreadable`. Both fail without the fix. The script passes on real processes.
 
 **Cost.** One optional field, `CarriedBalances.unreadable_return_count`. Each group of 32 merchants with an unreadable return delays the run by 15 s.
 A leader on release 0.4.0 still loads every payout. A return whose segment is lost for good keeps its merchant unpaid.

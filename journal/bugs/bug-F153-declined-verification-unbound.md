@@ -6,8 +6,8 @@
 
 **Cause.** SetupIntents and `attach` bound the card only after an approval.
 
-**Fix.** `CardVerifier.verifyCard` commits the binding before it calls the issuer. That also puts the card in its customer's erasure index.
-Cards that release 0.4.0 left unbound stay so: only encrypted content links them to a customer.
+**Fix.** Both requests commit the binding before they call the issuer. That also puts the card in its customer's erasure index.
+Cards that release 0.4.0 left unbound stay so: only encrypted content links them to a customer. `StoredCardDefectTest` shows that as an expected failure.
 
 **Test.** `StoredCardUseTest.aDeclinedVerificationBindsTheCardToItsCustomer`, for both requests.
 

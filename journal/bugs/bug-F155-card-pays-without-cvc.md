@@ -17,7 +17,7 @@ and after a SetupIntent had received it.
 The decline of an attempt without a CVC erases nothing. Otherwise one `insufficient_funds` would destroy a card that a merchant has stored for renewals, and no CVC check would gain.
 
 **Still open.** If the gateway dies before it has applied the outcome, and nobody retries the request, the CVC expires after 30 minutes and the card can pay without it.
-The same holds for a payment that is pending for longer than that, until its decision. A fix needs a replicated record of each first use. It was not tried.
+The same holds for a payment that is pending for longer than that, until its decision. A fix needs a replicated record of each first use. It was not tried. `StoredCardDefectTest` shows the first case as an expected failure.
 
 **Tests.** Six tests of `StoredCardUseTest`, from `answersATimeoutOfTheVaultWithARetryableError` on.
 

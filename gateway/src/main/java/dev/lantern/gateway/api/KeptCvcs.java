@@ -126,6 +126,24 @@ final class KeptCvcs {
     }
   }
 
+  /**
+   * Erases the card of a voided attempt, unless a later attempt has been approved meanwhile. Within
+   * the CVC's lifetime, a missing entry shows that, because a failure leaves {@link
+   * #DECLINE_MARKER}.
+   */
+  private void endVoidedUse(Merchant merchant, PaymentMethodDetails method) {
+    Runnable failure = () -> endUse(merchant, method, /* isApproved= */ false);
+    client.findCvc(
+        merchant.number(),
+        method.getIdSecretBytes(),
+        encryptedCvc -> {
+          if (!encryptedCvc.isEmpty() || !mayHaveCvc(method)) {
+            failure.run();
+          }
+        },
+        failure);
+  }
+
   void eraseCvc(Merchant merchant, PaymentMethodDetails method) {
     client.keepCvc(merchant.number(), method.getIdSecretBytes(), ByteString.EMPTY);
   }
@@ -206,7 +224,9 @@ final class KeptCvcs {
     }
 
     private void applyOutcome(Outcome outcome) {
-      if (outcome != Outcome.NOT_SENT && outcome != Outcome.PENDING) {
+      if (outcome == Outcome.VOIDED) {
+        endVoidedUse(merchant, method);
+      } else if (outcome != Outcome.NOT_SENT && outcome != Outcome.PENDING) {
         endUse(merchant, method, outcome == Outcome.APPROVED);
       }
     }

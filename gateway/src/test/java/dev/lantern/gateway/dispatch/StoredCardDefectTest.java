@@ -52,7 +52,7 @@ final class StoredCardDefectTest extends StoredCardTestBase {
     assertThat(gateway.getStatuses()).endsWith(200);
 
     firstCondition.handleResult(
-        createResult(firstPayment.toBuilder().setOutcome(Outcome.VOIDED).build()));
+        createResult(firstPayment.toBuilder().setOutcome(Outcome.DECLINED).build()));
     world.runFor(TimeUnit.SECONDS.toNanos(1));
 
     assertAll(() -> assertThat(erasures).isEmpty());

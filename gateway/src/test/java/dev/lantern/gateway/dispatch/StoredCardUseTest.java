@@ -258,6 +258,25 @@ final class StoredCardUseTest extends StoredCardTestBase {
   }
 
   @Test
+  void keepsACardThatWasApprovedBeforeItsFirstAttemptIsVoided() {
+    String cardId = storeCard(CARD_WITH_CVC);
+    paymentOutcome = Outcome.PENDING;
+    sendPayment(cardId);
+    SendCondition firstCondition = gateway.submittedCondition;
+    Operation firstPayment = getLatestRecord().getView().getOperation();
+    paymentOutcome = Outcome.APPROVED;
+    sendPayment(cardId);
+    reportPaymentResult();
+    assertThat(gateway.getStatuses()).endsWith(200);
+
+    firstCondition.handleResult(
+        createResult(firstPayment.toBuilder().setOutcome(Outcome.VOIDED).build()));
+    world.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(erasures).isEmpty();
+  }
+
+  @Test
   void theCopyOfACardCarriesItsCvc() {
     sendPayment(storeCard("payment_method=" + storeCard(CARD_WITH_CVC)));
 
