@@ -6,7 +6,7 @@
 
 **Cause.** Each rate-limited result set the window to 1 and held its slot for a second, as in an outage.
 
-**Fix.** For the captures of sales, such a result lowers the rate instead (`SendRate`): by half at most, and not below 90% of what the host answered in a second. The rate then grows by 5% a second, and faster after 10 s without a refusal.
+**Fix.** For the captures of sales, such a result lowers the rate instead (`SendRate`): by half at most, and not below 90% of what the host answered in a second. [A later fix](bug-F139-throttled-merchant-starves-captures.md) raised that floor.
 
 **Tests.** `CaptureBacklogTest.keepsUpWithinTheRateLimitOfAHost` fails without the fix. The script `acquirers/rate-limit-starves-sale-captures` passes: all 2,000 sales were captured, and the close took 3 s.
 

@@ -2,11 +2,14 @@ package dev.lantern.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.common.config.AcquirerProfile.SaleKind;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import java.time.Duration;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The captures of a host's sales keep up, and a full queue refuses sales (S7). */
@@ -39,6 +42,38 @@ class CaptureBacklogTest {
 
     assertThat(fixture.getSentCalls(KindCase.CAPTURE)).hasSizeGreaterThanOrEqualTo(2_000);
     assertThat(countQueuedCaptures()).isZero();
+  }
+
+  @Test
+  void keepsUpWhileTheHostRateLimitsEveryTenthSale() {
+    LongStream.rangeClosed(1, 200).forEach(index -> fixture.acquirer.limitCapturesOf(10 * index));
+
+    submitSales(50, 40);
+    fixture.runFor(Duration.ofSeconds(5));
+
+    assertThat(countQueuedCaptures()).isEqualTo(200);
+  }
+
+  @Test
+  void capturesTheSalesOfOtherMerchantsBeforeARateLimitedBacklog() {
+    LongStream.rangeClosed(1, 5_000).forEach(fixture.acquirer::limitCapturesOf);
+    submitSales(500, 10);
+
+    for (int index = 0; index < 200; index++) {
+      ByteString key = ByteString.copyFromUtf8("other-" + index);
+      fixture.sendRequest(
+          Operation.newBuilder()
+              .setMerchant(2)
+              .setAmount(100)
+              .setCurrency("usd")
+              .setIdempotencyKey(key)
+              .setFingerprint(key)
+              .build());
+    }
+    fixture.runFor(Duration.ofSeconds(15));
+
+    assertThat(fixture.getSentCalls(KindCase.AUTHORIZE).size()).isEqualTo(5_200);
+    assertThat(countQueuedCaptures()).isEqualTo(5_000);
   }
 
   @Test

@@ -49,6 +49,29 @@ class SettlementDefectTest {
 
   @Test
   @ExpectedToFail(
+      value = "F124: an upload omits a rejected charge, and keeps its refund",
+      withExceptions = MultipleFailuresError.class)
+  void settlesNoRefundOfAChargeThatItsOwnBatchOmits() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.acquirer.approveAuthorizations();
+    fixture.startPayments(1);
+    fixture.runFor(Duration.ofSeconds(5));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    fixture.submitOperation(createRefundRequest(sale, 10));
+    fixture.runFor(Duration.ofSeconds(5));
+    fixture.startPayments(5);
+    fixture.runFor(Duration.ofMinutes(1));
+    fixture.acquirer.getRefusals().rejectLine(1);
+
+    fixture.closeBatch();
+
+    assertThat(fixture.acquirer.getTransaction(1).isSettled()).isFalse();
+    assertThat(fixture.acquirer.getTransaction(2).getAmount()).isEqualTo(10);
+    assertAll(() -> assertThat(fixture.acquirer.getTransaction(2).isSettled()).isFalse());
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "F118: the refund of a stray charge has merchant=0",
       withExceptions = MultipleFailuresError.class)
   void namesTheMerchantInTheRefundOfASettledDuplicate() {

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile.SaleKind;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.References;
@@ -89,6 +90,18 @@ class UncollectedChargeTest {
   }
 
   @Test
+  void withholdsAHostBatchThatLacksAConfirmedCaptureAndHasNoReport() {
+    SettlementFixture fixture = createHost();
+    createSales(fixture);
+    fixture.acquirer.getOmittedIds().add(1L);
+
+    closeWithoutReport(fixture);
+
+    assertThat(readBalance(fixture).getAvailable()).isZero();
+    auditLedger(fixture);
+  }
+
+  @Test
   void withholdsAShardWhoseDigestDifferedBeforeTheReportWasAbandoned() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
     createSales(fixture);
@@ -125,6 +138,60 @@ class UncollectedChargeTest {
         .filteredOn(outcome -> outcome != Outcome.APPROVED)
         .isEqualTo(isCaptured ? List.of() : List.of(Outcome.DECLINED));
     assertThat(submitRefund(fixture, sale, 10).equals(UNCOLLECTED)).isEqualTo(!isCaptured);
+  }
+
+  @Test
+  void refundsASaleWithAnUnconfirmedCaptureAfterAReportHasListedIt() {
+    SettlementFixture fixture = createHost();
+    fixture.acquirer.refuseCaptureCopies(Status.REJECTED);
+    rejectCalls(fixture, KindCase.INQUIRE);
+    createSales(fixture);
+    fixture.closeBatch();
+
+    submitRefund(fixture, findFirstSale(fixture), 10);
+
+    assertThat(fixture.getSentCalls(KindCase.REFUND)).hasSize(1);
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    auditLedger(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refundsAResubmittedChargeOnlyAfterAReportHasListedIt(boolean isAccepted) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    createSales(fixture);
+    fixture.acquirer.getRefusals().rejectLine(1);
+    fixture.closeBatch();
+    assertThat(submitRefund(fixture, findFirstSale(fixture), 10))
+        .isInstanceOf(SubmissionResult.Pending.class);
+
+    if (isAccepted) {
+      fixture.acquirer.getRefusals().clear();
+    }
+    fixture.closeBatch();
+    fixture.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.getSentCalls(KindCase.REFUND)).hasSize(isAccepted ? 1 : 0);
+    assertThat(findOpenExceptions(fixture).isEmpty()).isEqualTo(isAccepted);
+    auditLedger(fixture);
+  }
+
+  @Test
+  void refundsAHostChargeThatAnOperatorResubmitsOnlyAfterAReportHasListedIt() {
+    SettlementFixture fixture = createHost();
+    createSales(fixture);
+    fixture.acquirer.getOmittedIds().add(1L);
+    fixture.closeBatch();
+    decideException(fixture, ExceptionKind.MISSING_FROM_REPORT, Action.RESUBMIT);
+
+    submitRefund(fixture, findFirstSale(fixture), 10);
+    assertThat(fixture.getSentCalls(KindCase.REFUND)).isEmpty();
+
+    fixture.acquirer.getOmittedIds().clear();
+    fixture.closeBatch();
+    fixture.runFor(Duration.ofSeconds(5));
+    assertThat(fixture.getSentCalls(KindCase.REFUND)).hasSize(1);
+    auditLedger(fixture);
   }
 
   @Test
@@ -317,15 +384,18 @@ class UncollectedChargeTest {
 
   /** The host refuses the capture of the sale with the transaction id 1. */
   private static SettlementFixture createHostWithRefusedCapture() {
-    SettlementFixture fixture =
-        new SettlementFixture(
-            time ->
-                AcquirerContract.E.createHostProfile(
-                    time, SaleKind.AUTHORIZE_THEN_CAPTURE, AcquirerContract.DRAIN_MARGIN_MS),
-            1,
-            Duration.ofHours(12));
+    SettlementFixture fixture = createHost();
     fixture.acquirer.getUncapturableIds().add(1L);
     createSales(fixture);
     return fixture;
+  }
+
+  private static SettlementFixture createHost() {
+    return new SettlementFixture(
+        time ->
+            AcquirerContract.E.createHostProfile(
+                time, SaleKind.AUTHORIZE_THEN_CAPTURE, AcquirerContract.DRAIN_MARGIN_MS),
+        1,
+        Duration.ofHours(12));
   }
 }

@@ -145,6 +145,13 @@ public record BatchProgress(List<BatchStatus> statuses) {
     return totals.toList();
   }
 
+  /** Returns the part of {@link #getTotals} whose captures are queued, if that was requested. */
+  public List<BatchTotal> getQueuedTotals() {
+    RunningTotals totals = new RunningTotals();
+    streamUnsettled().forEach(status -> totals.addTotals(status.getQueuedTotalsList()));
+    return totals.toList();
+  }
+
   private Stream<BatchState> streamStates() {
     return statuses.stream().map(BatchStatus::getState);
   }

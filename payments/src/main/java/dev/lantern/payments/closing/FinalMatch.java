@@ -2,7 +2,6 @@ package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.batch.BatchProgress;
-import dev.lantern.payments.batch.CutoffSchedule;
 import dev.lantern.payments.batch.RunningTotals;
 import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.resolution.AcquirerSession;
@@ -101,18 +100,15 @@ final class FinalMatch {
         this::start);
   }
 
-  /** A terminal-capture close with the acquirer's totals lacks lines that only the report names. */
+  /** A close with the acquirer's totals lacks lines that only the report names. */
   private void abandonReport() {
     isReportAbandoned = true;
     if (lastDifferingShards != null) {
       withholdLines(lastDifferingShards);
-    } else if (new CutoffSchedule(session.getProfile()).isHostCapture()) {
-      withholdLines(Set.of());
     } else {
-      shards.readBatchException(
-          ExceptionKind.TOTALS_MISMATCH,
-          batchId,
-          mismatch -> withholdLines(mismatch.hasKey() ? Set.copyOf(shards.getShards()) : Set.of()));
+      new ClosedTotalsCheck(session, batchId)
+          .checkTotals(hasDifference ->
+              withholdLines(hasDifference ? Set.copyOf(shards.getShards()) : Set.of()));
     }
   }
 

@@ -86,6 +86,10 @@ final class ShardRequests {
     readStatuses(GetBatchStatus.newBuilder().setWithInDoubtLines(true), onProgress);
   }
 
+  void readStatusesWithQueuedTotals(Consumer<BatchProgress> onProgress) {
+    readStatuses(GetBatchStatus.newBuilder().setWithQueuedTotals(true), onProgress);
+  }
+
   private void readStatuses(GetBatchStatus.Builder options, Consumer<BatchProgress> onProgress) {
     GetBatchStatus request = options.setAcquirer(acquirer).build();
     List<BatchStatus> statuses =

@@ -51,11 +51,17 @@ public final class CaptureSender {
   /** A gateway repeats a busy request for 4 s, and a refund is deferred before that ends. */
   private static final long MAX_REFUND_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Exceeds the longest backoff, so that a merchant stays rate limited between two calls. */
+  private static final long RATE_LIMIT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record MerchantKey(String acquirer, long merchant) {}
+
   private final LeaderContext context;
   private final CaptureQueue queue;
   private final Predicate<CaptureEntry> isPostponed;
   private final Map<Long, Capture> capturesByReference = new HashMap<>();
   private final Map<String, CaptureResults.Builder> resultsByAcquirer = new TreeMap<>();
+  private final Map<MerchantKey, Long> rateLimitedAtNanosByMerchant = new HashMap<>();
   private boolean isStopped;
 
   /** No call is sent about an entry while {@code isPostponed} holds for it. */
@@ -168,6 +174,9 @@ public final class CaptureSender {
         if (status == Status.DECLINED) {
           recordFailure(true);
         }
+      } else if (status == Status.RATE_LIMITED) {
+        rateLimitedAtNanosByMerchant.put(
+            createMerchantKey(), context.scheduler().getMonotonicNanos());
       } else if (!CallResults.isPostponed(status)) {
         // A host gives DUPLICATE both for a capture that it has executed and for a declined one.
         recordFailure(status != Status.UNKNOWN && status != Status.DUPLICATE);
@@ -181,6 +190,16 @@ public final class CaptureSender {
       boolean isRefused = refusalCount >= MAX_REFUSAL_COUNT;
       submitCall(
           isVerifying ? 0 : (isRefused ? REFUSED_BACKOFF : BACKOFF).getDelayNanos(retryCount++));
+    }
+
+    private MerchantKey createMerchantKey() {
+      return new MerchantKey(acquirer, sale.getMerchant());
+    }
+
+    /** The captures of such a merchant get only the rate that the other merchants leave. */
+    private boolean isMerchantRateLimited() {
+      return rateLimitedAtNanosByMerchant.get(createMerchantKey()) instanceof Long limitedAtNanos
+          && context.scheduler().getMonotonicNanos() - limitedAtNanos < RATE_LIMIT_EXPIRY_NANOS;
     }
 
     private void recordFailure(boolean isRefusal) {
@@ -236,8 +255,9 @@ public final class CaptureSender {
       @Override
       public CallRank getRank() {
         Priority priority = isExpedited ? Priority.FOLLOW_UP_IN_DOUBT : Priority.ORDINARY;
+        boolean isBackground = refusalCount > 0 || (!isExpedited && isMerchantRateLimited());
         return CallRank.newBuilder()
-            .setPriority(refusalCount > 0 ? Priority.BACKGROUND : priority)
+            .setPriority(isBackground ? Priority.BACKGROUND : priority)
             .setTimeMs(context.scheduler().getWallClockMillis())
             .build();
       }

@@ -4,16 +4,21 @@ import dev.lantern.payments.acquirer.CallResults;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import java.util.concurrent.TimeUnit;
 
-/** Finds the rate of an acquirer whose limit is unknown, from the calls that it answers. */
+/**
+ * Keeps the rate near the unknown limit of an acquirer. A refusal can concern only one merchant or
+ * call, so the rate never falls below a multiple of the calls that the acquirer answers.
+ */
 final class SendRate {
-  private static final double MIN_CALLS_PER_SECOND = 2;
+  private static final double MIN_CALLS_PER_SECOND = 20;
+  private static final double MIN_CALLS_PER_ANSWER = 2;
+
+  /** The rate doubles in a second in which every call is answered. */
+  private static final double INCREASE_PER_ANSWER = 0.7;
+
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The calls that were in flight at a decrease cause no further one. */
   private static final long DECREASE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  /** For this long after a decrease, the rate grows by 5% a second. Then it doubles in one. */
-  private static final long SLOW_GROWTH_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final int maxCallsPerSecond;
   private double callsPerSecond;
@@ -43,12 +48,11 @@ final class SendRate {
 
     if (!CallResults.isPostponed(status)) {
       answerCount++;
-      double increase = ageNanos < SLOW_GROWTH_NANOS ? 0.05 : 0.7;
-      callsPerSecond = Math.min(maxCallsPerSecond, callsPerSecond + increase);
+      callsPerSecond = Math.min(maxCallsPerSecond, callsPerSecond + INCREASE_PER_ANSWER);
     } else if (status == Status.RATE_LIMITED && ageNanos >= DECREASE_PERIOD_NANOS) {
       // A host that counts whole seconds refuses the rest of one, so its answers set a floor.
       double floor =
-          Math.max(MIN_CALLS_PER_SECOND, 0.9 * Math.max(answerCount, previousAnswerCount));
+          MIN_CALLS_PER_SECOND + MIN_CALLS_PER_ANSWER * Math.max(answerCount, previousAnswerCount);
       callsPerSecond = Math.min(callsPerSecond, Math.max(floor, callsPerSecond / 2));
       hasDecreased = true;
       decreasedAtNanos = nowNanos;

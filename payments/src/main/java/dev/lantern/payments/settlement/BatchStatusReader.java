@@ -13,6 +13,7 @@ import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
+import dev.lantern.payments.settlement.tables.ChargeEvidence;
 import dev.lantern.payments.settlement.tables.SettlementTables;
 import dev.lantern.payments.settlement.tables.ShardBatches;
 import dev.lantern.replication.cluster.ClusterFormat;
@@ -58,6 +59,10 @@ record BatchStatusReader(
             .setIsUnreachable(resolver.isUnreachable(acquirer))
             .addAllInDoubtLines(
                 request.getWithInDoubtLines() ? listInDoubtLines(acquirer) : List.of())
+            .addAllQueuedTotals(
+                request.getWithQueuedTotals()
+                    ? new ChargeEvidence(tables, acquirer).sumQueuedSales()
+                    : List.of())
             .setIsFormatCurrent(true)
             .setHasFormat3(true)
             .setHasFormat4(ClusterFormat.hasFormat4(getView()))

@@ -21,12 +21,14 @@ final class CaptureService {
   private final SettlementTables tables;
   private final Leadership leadership;
   private final CaptureSender sender;
+  private final ListedCaptures listedCaptures;
 
   CaptureService(LeaderContext context, SettlementTables tables) {
     this.tables = tables;
     this.leadership = context.leader().getLeadership();
     this.sender =
         new CaptureSender(context, tables.getCaptures(), new SaleCaptures(tables)::isPostponed);
+    this.listedCaptures = new ListedCaptures(context, tables);
   }
 
   boolean capturesSeparately(Operation request) {
@@ -66,5 +68,6 @@ final class CaptureService {
 
   void stop() {
     sender.stop();
+    listedCaptures.stop();
   }
 }

@@ -293,6 +293,10 @@ final class OperatorRemedies {
         .openBatches(exception.getKey().getAcquirer())
         .resubmitLine(exception.getTransaction(), exception.getBatchId());
     exceptions.closeException(exception.getKey(), Remedy.RESUBMITTED);
+    if (shard.hasFormat5()
+        && exceptions.findException(exception.getKey()) instanceof SettlementException closed) {
+      exceptions.putException(closed.toBuilder().setIsResubmittedByOperator(true));
+    }
     return NO_REFUSAL;
   }
 

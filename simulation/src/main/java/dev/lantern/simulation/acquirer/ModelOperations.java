@@ -22,6 +22,7 @@ final class ModelOperations {
   private static final long LIMIT_PERIOD_MS = 100;
 
   final Set<Long> uncapturableIds = new HashSet<>();
+  final Set<Long> rateLimitedIds = new HashSet<>();
   final Set<Long> refusedChargeIds = new HashSet<>();
   Optional<Status> repeatedCaptureStatus = Optional.empty();
   Optional<Status> captureCopyStatus = Optional.empty();
@@ -64,7 +65,8 @@ final class ModelOperations {
       limitPeriodIndex = nowMs / LIMIT_PERIOD_MS;
       periodCaptureCount = 0;
     }
-    if (++periodCaptureCount > maxCapturesPerPeriod) {
+    if (rateLimitedIds.contains(call.getAuthorizationTransactionId())
+        || ++periodCaptureCount > maxCapturesPerPeriod) {
       return createResult(Status.RATE_LIMITED);
     }
 

@@ -1,13 +1,17 @@
 package dev.lantern.payments.settlement.tables;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.batch.RunningTotals;
 import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.resolution.proto.CaptureEntry;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +55,30 @@ public record ChargeEvidence(SettlementTables tables, String acquirer) {
     return limit == NO_LIMIT
         && findException(ExceptionKind.MISSING_FROM_REPORT, chargeId)
             instanceof SettlementException missing
-        && !missing.getIsClosed();
+        && (!missing.getIsClosed() || isAwaitingReport(missing));
+  }
+
+  /** Returns the totals of the oldest unsettled batch's sales whose captures are queued. */
+  public List<BatchTotal> sumQueuedSales() {
+    ShardBatches batches = tables.getBatches(acquirer);
+    RunningTotals totals = new RunningTotals();
+    tables.getCaptures().getEntries(acquirer).stream()
+        .map(CaptureEntry::getSale)
+        .filter(sale -> batches.findLatestBatchId(sale) == batches.getOldestBatchId())
+        .forEach(totals::addTransaction);
+    return totals.toList();
+  }
+
+  /** Returns whether a final report has listed {@code sale}, whose capture is unconfirmed. */
+  public boolean isSaleListed(AcquirerTransaction sale) {
+    ShardBatches batches = tables.getBatches(acquirer);
+    long batchId = batches.findLatestBatchId(sale);
+    SettlementException missing =
+        findException(ExceptionKind.MISSING_FROM_REPORT, sale.getTransactionId());
+
+    return missing == null || wasResubmittedBefore(missing, batchId)
+        ? hasMatchedReport(batches, batchId)
+        : missing.getRemedy() == Remedy.SETTLED_IN_OTHER_BATCH;
   }
 
   /**
@@ -85,9 +112,7 @@ public record ChargeEvidence(SettlementTables tables, String acquirer) {
     if ((missing != null && !wasResubmittedBefore(missing, batchId))
         || findException(ExceptionKind.UNEXPECTED_IN_REPORT, id) != null
         || findException(ExceptionKind.AMOUNT_MISMATCH, id) != null
-        || (batchId < batches.getOldestBatchId()
-            && batches.listSettledBatches(batchId, 1).stream()
-                .allMatch(ChargeEvidence::isReportMatched))) {
+        || hasMatchedReport(batches, batchId)) {
       return null;
     }
     return createException(ExceptionKind.MISSING_FROM_REPORT, batchId, sale);
@@ -127,6 +152,18 @@ public record ChargeEvidence(SettlementTables tables, String acquirer) {
   public static boolean isFailedCapture(SettlementException exception) {
     return exception.getKey().getKind() == ExceptionKind.CAPTURE_REFUSED
         && isMarkedFailed(exception);
+  }
+
+  private static boolean hasMatchedReport(ShardBatches batches, long batchId) {
+    return batchId < batches.getOldestBatchId()
+        && batches.listSettledBatches(batchId, 1).stream()
+            .allMatch(ChargeEvidence::isReportMatched);
+  }
+
+  /** A resubmission proves nothing. After an automatic one at a host, the capture decides. */
+  private boolean isAwaitingReport(SettlementException missing) {
+    return (missing.getIsResubmittedByOperator() || !tables.getProfiles().isHostCapture(acquirer))
+        && tables.getBatches(acquirer).isResubmissionPending(missing.getTransaction());
   }
 
   /** A report that lists the sale, or a later decision, overrules the failure. */
