@@ -76,7 +76,7 @@ public record ChargeEvidence(SettlementTables tables, String acquirer) {
     SettlementException missing =
         findException(ExceptionKind.MISSING_FROM_REPORT, sale.getTransactionId());
 
-    return missing == null || wasResubmittedBefore(missing, batchId)
+    return (missing == null || wasResubmittedBefore(missing, batchId))
         ? hasMatchedReport(batches, batchId)
         : missing.getRemedy() == Remedy.SETTLED_IN_OTHER_BATCH;
   }
