@@ -14,6 +14,7 @@ class LateIntentTest {
   @Test
   void sendsALateSaleEarlyInTheMargin() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(6));
+    fixture.acquirer.approveAuthorizations();
     fixture.runUntilMs(fixture.cutoffMs - AcquirerContract.DRAIN_MARGIN_MS - 3_000);
     List<ReplicaMachine> replicas = fixture.cluster.getMachines(ReplicaMachine.class);
     replicas.forEach(replica -> replica.setDiskHung(true));
