@@ -76,13 +76,13 @@ The ids are those of the list of bugs at 8fed896c. Each fixed bug has a file in 
 | Id | Seen | Cost |
 | --- | --- | --- |
 | F101 | Script | A moved replica stays until both sites are whole, and below format 5 until the upgrade ends |
-| F102 | Script. From format 5. Three narrow cases remain, by reading | The journal is held, up to the tail quota and then with refusals, while a site's members lack segments and another of its replicas is down. A log replica can need twice the quota |
+| F102 | Script. From format 5. **Gaps remain around `retire-site`;** see below | The journal is held, up to the tail quota and then with refusals, while a site's members lack segments and another of its replicas is down. A log replica can need twice the quota |
 | F103 | Script | A listing every ten minutes. Nothing is evicted during a cold outage |
 | F104 | Script. Not for journals that 0.4.0 rebuilt | Such a cluster waits for the standby or `retire-site` |
 | F105 | Script | `--once` reads the whole archive, and a running archiver does for a tenth of the time |
 | F106 | Simulated | `--wait-healthy` waits for every segment |
 | F107 | Simulated | An operator must rebuild the replica |
-| F111 | Both scripts | One scan of the exceptions in each term, while a batch is unmatched |
+| F111 | Both scripts. **A gap remains;** see below | One scan of the exceptions in each term, while a batch is unmatched |
 | F112 | Script | One inquiry for each acknowledged void of a refund |
 | F113 | Script. Not for PaymentIntents of 0.4.0 | About 5 bytes for a payment with a card option |
 | F114 | Script | The header gets 400 |
@@ -90,13 +90,13 @@ The ids are those of the list of bugs at 8fed896c. Each fixed bug has a file in 
 | F116 | Both scripts | One read of the past returns after the upgrade |
 | F117 | Script. From format 5 | None |
 | F121 | At 4,800 sales/s to one host, and with a full queue. **Not run at 36,000/s** | 503 if the only host's queue is full |
-| F124 | Refunds on real processes; the short settlement simulated | A refund of a doubtful charge waits for the host or an operator |
+| F124 | Refunds on real processes; the short settlement simulated. **A gap remains;** see below | A refund of a doubtful charge waits for the host or an operator |
 | F131 | Script | A request for a missing record gets its 503 only at the timeout |
 | F132 | Script | An abandoned expiry waits for the next pass |
 | F133, F140, F141 | Scripts | None worth naming |
 | F151 | Script | Up to two more commits for a card's redaction |
 | F152 | Three scripts. Some cards of 0.4.0 remain | One read of the whole history after the upgrade |
-| F153 | Script | One commit before a verification |
+| F153 | Script. **A gap remains;** see below | One commit before a verification |
 | F154 | Script. Redacting a PaymentIntent still erases the unattached card that it brought | 503 for such a job until format 5 |
 | F155 | Script. Not after an outcome that nobody read for 30 minutes | One more round trip to store a card with a CVC, and 503 while the vault is unreachable |
 | F156 | Script | One more read of each shard |
@@ -180,3 +180,10 @@ Three model-run testers on 8fed896c found 11 bugs, and others then tried to brea
 | [A recreated merchant is paid twice](bugs/bug-recreated-merchant.md), [a dialect cannot read the host's clock](bugs/bug-dialect-host-clock.md) | **Open: wrong money** |
 | [A half-replaced witness](bugs/bug-half-replaced-witness.md), [an old list of witnesses](bugs/bug-old-witness-list.md), [a settled stray](bugs/bug-settled-stray.md), [a slow relay](bugs/bug-slow-relay.md), [moves after a restart](bugs/bug-restarted-witness-move-interval.md) | Open |
 | [Nested updates](bugs/bug-nested-update.md), [an import on a full disk](bugs/bug-import-full-disk.md), [spreadsheet errors](bugs/bug-spreadsheet-errors.md) | Open |
+| In the first fixes: four gaps around history, cold storage and the archive; four in settlement; two in payouts and forgotten keys; five in stored cards | Fixed, and each script passes. The concurrent decline of a stored card only in part |
+| [`retire-site` with the log replicas out of sync](bugs/bug-gaps-in-the-late-fixes.md) | **Open: loses approvals** |
+| [Lower totals without a report or a status](bugs/bug-gaps-in-the-late-fixes.md); [a refund before its charge's rejection](bugs/bug-F124-rejected-charge-refunded.md) | **Open: wrong money** |
+| [Two needless withholdings, and a SetupIntent's changed customer](bugs/bug-gaps-in-the-late-fixes.md); a concurrent decline that erases an approved card | **Open: regressions of these fixes** |
+| [A SetupIntent's late customer, and a refused archiver's new chain](bugs/bug-gaps-in-the-late-fixes.md); [settlement seed 811](bugs/bug-settlement-seed-811.md) | Open |
+
+`bin/test-upgrade` from 8fed896c passed on 83288d5c, before the last fixes. No tester has tried the fix of the abandoned read. Those of F113 to F115, F117, F140, F141, F156, F158, F165 and F173 were at most read, and those of F107, F112 and F183 not run by a tester.

@@ -193,3 +193,64 @@ Each file has the cause, the fix and its cost. [Known issues](../../docs/known-i
 - [Transaction ids of 64 bits broke both connectors](bug-transaction-ids-of-64-bits.md)
 - [Two figures for operators were wrong](bug-settlement-figures.md)
 - [Y17: a merchant key of the type RSA-PSS was refused](bug-y17-rsa-pss-keys.md)
+
+## Since 0.4.0
+
+- [A SetupIntent left its card unbound](bug-F153-setup-intent-leaves-card-unbound.md)
+- [A candidate that had skipped its tail waited for a read that it had given up](bug-fetch-waits-for-abandoned-read.md)
+- [A deleted customer's card keeps its number (open)](bug-F152-card-bound-during-deletion.md)
+- [A dialect without the JSON document never reads the host's clock](bug-dialect-host-clock.md)
+- [A merchant that a restore lost is paid twice](bug-recreated-merchant.md)
+- [A relay that keeps stalling keeps getting payments](bug-slow-relay.md)
+- [A standby that does not know a new witness passes the health check, and cannot take over](bug-old-witness-list.md)
+- [After the fix of F116, no merchant was paid while cold storage was down](bug-F116-payout-run-needs-cold-storage.md)
+- [After the fix of F155, a failed attempt erased a card that another one had approved](bug-F155-concurrent-attempts-and-copies.md)
+- [After the fix of F155, a replayed decline erased another card](bug-F155-replayed-decline-erases-another-card.md)
+- [An archiver that had stopped for lost entries resumed, and deleted them](bug-stopped-archiver-resumes.md)
+- [F101: Stores deleted the last copies of segments after `rebuild-witnesses`](bug-F101-rebuilt-witnesses-delete-segments.md)
+- [F102, second part: `retire-site` discarded the journal that the remaining site needed](bug-F102-retire-site-discards-needed-tail.md)
+- [F102: An empty standby store joined without a segment, and the journal that could reproduce it was trimmed](bug-F102-empty-store-joins-first.md)
+- [F103 and F108: a cold object that could not be read counted as a copy](bug-F103-unreadable-cold-object.md)
+- [F104: After `rebuild-witnesses` with rebuilt stores, new approvals existed at one site only](bug-F104-rebuilt-journal-after-rebuilt-witnesses.md)
+- [F105: an archive without a segment was reported as complete](bug-F105-archive-lacks-segment.md)
+- [F106: A suspended replica reported that it missed no segment](bug-F106-suspended-replica-reports-whole.md)
+- [F107: A replica with a wrong segment digest could lead and supply snapshots](bug-F107-diverged-replica-keeps-serving.md)
+- [F111: a host's batch with lower totals was paid in full without its report](bug-F111-host-lower-totals-paid.md)
+- [F111: sales that the host never captured were paid out](bug-F111-uncaptured-sale-paid.md)
+- [F112: a refund was paid twice at a host that only acknowledges reversals](bug-F112-acknowledged-void-pays-refund-twice.md)
+- [F113: an update dropped the card option `capture_method=manual`](bug-F113-card-option-dropped.md)
+- [F114: `Stripe-Context` was ignored](bug-F114-stripe-context-ignored.md)
+- [F115: imports ignored headings in silence](bug-F115-import-ignores-headings.md)
+- [F116: an account that had returned a payout was paid again](bug-F116-returned-account-paid-again.md)
+- [F117: a dispute prevented the adoption of a lost refund](bug-F117-dispute-blocks-refund-adoption.md)
+- [F121: at the target rate, sales at hosts silently became single messages](bug-F121-sales-become-single-messages.md)
+- [F124: a charge that an upload had omitted was refunded](bug-F124-rejected-charge-refunded.md)
+- [F124: an uncollected charge could be refunded, and a short settlement was paid in full](bug-F124-uncollected-charge-refunded.md)
+- [F124: the refund of a settled sale waited for an operator](bug-F124-settled-sale-refund-blocked.md)
+- [F131: A failed capture of an expired payment halted every store](bug-F131-expired-payment-halts-stores.md)
+- [F132: A dispute during an expiry lost its payment](bug-F132-dispute-during-expiry.md)
+- [F133: After `--forget-keys`, one webhook halted every gateway](bug-F133-forget-keys-halts-gateways.md)
+- [F139: a few rate-limited captures starved all captures of a host](bug-F139-throttled-merchant-starves-captures.md)
+- [F139: a host that rate-limits captures got a quarter of its limit](bug-F139-rate-limit-starves-captures.md)
+- [F140: A payment that saved a card needed its customer's cold segment](bug-F140-new-payment-needs-cold-segment.md)
+- [F141: replacing the certificate authority stopped every payout run](bug-F141-authority-stops-payouts.md)
+- [F148: Any download kept a store out of the in-sync sets](bug-F148-downloads-keep-store-out.md)
+- [F151: a redacted card could be attached, and paid again](bug-F151-redacted-card-attached.md)
+- [F152: card numbers and personal data outlived their erasure, and `erasure check` passed](bug-F152-data-outlives-erasure.md)
+- [F153: after a declined verification, a card paid for another customer](bug-F153-declined-verification-unbound.md)
+- [F154: redacting a card erased the data of the payment that brought it](bug-F154-card-redaction-erases-payment.md)
+- [F155: a stored card paid without its CVC](bug-F155-card-pays-without-cvc.md)
+- [F156: a filtered list of balance transactions skipped items](bug-F156-filtered-list-skips-items.md)
+- [F158: an idempotency key became a formula in a spreadsheet](bug-F158-formula-after-semicolon.md)
+- [F165: `import-billing` refused the file that `merchant import` recommends it for](bug-F165-import-billing-refuses-merchant-file.md)
+- [F173: the example shop charged twice, and the card field could hang](bug-F173-example-shop-and-card-field.md)
+- [F182: A log replica that left an in-sync set lost its deltas](bug-F182-excluded-log-replica-loses-deltas.md)
+- [F183: The witnesses replaced a candidate that was installing its delta](bug-F183-installing-candidate-replaced.md)
+- [Gaps that the last testers found in the fixes of 0.5.0](bug-gaps-in-the-late-fixes.md)
+- [No takeover completes while a replaced witness leads and another has the previous file](bug-half-replaced-witness.md)
+- [Restarted witnesses move the epoch for slowness again within 10 minutes](bug-restarted-witness-move-interval.md)
+- [Settlement seed 811 fails "every approval settles"](bug-settlement-seed-811.md)
+- [Updating one field of an address or of `shipping` erases the others](bug-nested-update.md)
+- [Without `{settled}` in its rows, one settled stray keeps a host draining](bug-settled-stray.md)
+- [`import-profiles` stores `#N/A` as a merchant id](bug-spreadsheet-errors.md)
+- [`merchant import` on a full disk drops the plans and bank accounts](bug-import-full-disk.md)

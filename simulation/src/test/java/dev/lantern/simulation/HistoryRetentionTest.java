@@ -2,6 +2,7 @@ package dev.lantern.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** History is deleted, and reported as replicated, only if both sites have it (R8). */
 class HistoryRetentionTest {
@@ -227,6 +230,37 @@ class HistoryRetentionTest {
     replaceThirdLocation();
 
     assertThat(getConfiguration().getInstalledTerm()).isEqualTo(getConfiguration().getTerm());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F102: a set without log replicas has no base, so no tail is recorded",
+      withExceptions = MultipleFailuresError.class)
+  void keepsEveryApprovalIfTheLogReplicasAreOutOfSyncAtTheRetirement() {
+    joinWithEmptyStore();
+    finishPayments();
+    runFor(30);
+    findReplicas(Location.THIRD).forEach(Machine::kill);
+    runFor(10);
+    findReplicas(Location.A).forEach(HistoryRetentionTest::destroyMachine);
+    cluster.getMachines().stream()
+        .filter(it -> it.getNode().location() == Location.A)
+        .forEach(Machine::kill);
+    cluster.dropMessages(_ -> false);
+    runFor(20);
+    cluster.submitCommand(OperatorAction.OPERATOR_ACTION_RETIRE_SITE, "a", () -> {});
+    runFor(20);
+    assertThat(cluster.getView().getRetiredSite()).isEqualTo("a");
+
+    findReplicas(Location.THIRD).forEach(Machine::start);
+    runFor(10);
+    findReplicas(Location.B).forEach(Machine::start);
+    runFor(120);
+
+    assertThat(findReplicas(Location.B)).allMatch(this::isMember);
+    assertAll(() ->
+        assertThat(findReplicas(Location.B))
+            .noneMatch(store -> getReport(store).getHasMissingSegments()));
   }
 
   private void retireSiteAWhileSegmentsAreMissing(boolean retiresBeforeTakeover) {

@@ -13,6 +13,7 @@ import static dev.lantern.simulation.SettlementScenarios.readBalance;
 import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static dev.lantern.simulation.SettlementScenarios.sumSettledAmounts;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile.SaleKind;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A charge is paid out or refunded only for the amount that its acquirer has collected (S9). */
 class UncollectedChargeTest {
@@ -99,6 +102,59 @@ class UncollectedChargeTest {
 
     assertThat(readBalance(fixture).getAvailable()).isZero();
     auditLedger(fixture);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A failed capture explains a difference only in its first batch",
+      withExceptions = MultipleFailuresError.class)
+  void releasesTheOtherChargesIfAMovedCaptureFailsInABatchWithoutItsReport() {
+    SettlementFixture fixture = createHostWithRefusedCapture();
+    fixture.closeBatch();
+    createSales(fixture);
+    decideException(fixture, ExceptionKind.CAPTURE_REFUSED, Action.MARK_FAILED);
+
+    closeWithoutReport(fixture);
+
+    assertAll(() ->
+        assertThat(readBalance(fixture).getAvailable()).isEqualTo(sumSettledAmounts(fixture)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The queued captures explain a difference only if none was executed",
+      withExceptions = MultipleFailuresError.class)
+  void releasesTheConfirmedChargesIfOnlySomeQueuedCapturesWereExecuted() {
+    SettlementFixture fixture = createHostWithRefusedCapture();
+    fixture.acquirer.refuseCaptureCopies(Status.REJECTED);
+    rejectCalls(fixture, KindCase.INQUIRE);
+    createSales(fixture);
+
+    closeWithoutReport(fixture);
+
+    assertThat(sumSettledAmounts(fixture)).isPositive();
+    assertAll(() -> assertThat(readBalance(fixture).getAvailable()).isPositive());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without the host's status, nothing shows that its totals differ",
+      withExceptions = MultipleFailuresError.class)
+  void withholdsAHostBatchThatLacksAConfirmedCaptureAndHasNoReportOrStatus() {
+    SettlementFixture fixture = createHost();
+    createSales(fixture);
+    fixture.acquirer.getOmittedIds().add(1L);
+    rejectCalls(fixture, KindCase.LIST_SETTLED);
+    fixture.startClose();
+    fixture.runFor(Duration.ofMinutes(4));
+    rejectCalls(fixture, KindCase.INQUIRE_BATCH);
+
+    decideException(fixture, ExceptionKind.REPORT_MISSING, Action.MARK_APPROVED);
+    fixture.runFor(Duration.ofMinutes(1));
+
+    assertAll(() ->
+        assertThat(readBalance(fixture).getAvailable())
+            .isLessThanOrEqualTo(sumSettledAmounts(fixture)));
   }
 
   @Test

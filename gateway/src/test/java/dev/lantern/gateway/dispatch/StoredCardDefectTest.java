@@ -19,6 +19,22 @@ import tools.jackson.databind.JsonNode;
 final class StoredCardDefectTest extends StoredCardTestBase {
   @Test
   @ExpectedToFail(
+      value = "F153: an update binds only a card that it names",
+      withExceptions = MultipleFailuresError.class)
+  void bindsTheCardOfASetupIntentThatGetsItsCustomerLater() {
+    String customerId = createCustomer();
+    JsonNode setup = sendPost(SETUPS, CARD_DATA.substring(1));
+    sendPost(SETUPS + "/" + setup.get("id").asString(), "customer=" + customerId);
+    assertThat(gateway.getStatuses()).endsWith(200, 200);
+
+    JsonNode response =
+        sendPayment(setup.get("payment_method").asString() + "&customer=" + createCustomer());
+
+    assertAll(() -> assertThat(getErrorCode(response)).isEqualTo(UNEXPECTED_STATE));
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "F155: only the gateway that sees the decline erases the card",
       withExceptions = MultipleFailuresError.class)
   void refusesACardWhoseDeclineNoGatewayHasApplied() {
